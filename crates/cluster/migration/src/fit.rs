@@ -135,7 +135,7 @@ impl<'a> Reference<'a> {
     fn check_proof(&self, node: &Inspection) -> Fit {
         let (shards, inventory) = (node.inventory.shards(), &node.inventory);
         let is_in_log = |&at: &ShardRef| {
-            let mut pending = self.end.shard(at).into_iter().flat_map(|shard| &shard.pending);
+            let mut pending = self.end.shard(at).into_iter().flat_map(|shard| shard.pending.iter());
             inventory.checkpoints.get(&at).is_some_and(|link| self.is_on_chain(at, link) == Some(true))
                 || inventory.parts.get(&at).is_some_and(|parts| pending.any(|it| parts.contains(&it.part)))
         };

@@ -2,16 +2,70 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_model::{Error, ErrorCode, NodeId, Result};
 use tideline_runtime::{ByteAccount, Charge};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::sleep;
 
 /// What each request counts besides its own bytes, so that the number of small requests is bounded too.
 pub(crate) const OVERHEAD_BYTES: u64 = 64 << 10;
 /// What any peer may have in flight, however much the others hold.
 const LEAST_SHARE_BYTES: u64 = 16 * OVERHEAD_BYTES;
+/// Until a part has been decoded, it is taken to need so many times its size.
+const DECODED_BYTES_PER_BYTE: u64 = 6;
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// One limit for small writes and one for large ones, so that a load which fills its own holds up no small write.
+pub(crate) struct BySize<L> {
+    large_from_bytes: u64,
+    small: L,
+    large: L,
+}
+
+impl<L> BySize<L> {
+    pub fn new(large_from_bytes: u64, limit: impl Fn() -> L) -> Self {
+        Self { large_from_bytes, small: limit(), large: limit() }
+    }
+
+    pub fn of(&self, bytes: u64) -> &L {
+        if bytes < self.large_from_bytes { &self.small } else { &self.large }
+    }
+}
+
+/// Limits the memory of the parts that have been decoded and wait to be indexed, which is several times their size.
+pub(crate) struct DecodingLimit {
+    limit_bytes: u64,
+    held: ByteAccount,
+    line: tokio::sync::Mutex<()>,
+}
+
+impl DecodingLimit {
+    pub fn new(limit_bytes: u64) -> Self {
+        Self { limit_bytes, held: ByteAccount::default(), line: Default::default() }
+    }
+
+    /// Waits, in the order of arrival, until parts of so many bytes may be decoded. Those that exceed the limit go alone.
+    /// The charge is an estimate, which the caller corrects.
+    pub async fn acquire(&self, part_bytes: u64) -> Charge {
+        let (_first, bytes) = (self.line.lock().await, part_bytes * DECODED_BYTES_PER_BYTE);
+        loop {
+            match self.held.charge_if(bytes, |held| held == 0 || held + bytes <= self.limit_bytes) {
+                Some(charge) => return charge,
+                None => sleep(LOOK_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Takes the room for as many parts of this size as fit now, up to `most`, and returns their number.
+    pub fn acquire_up_to(&self, most: usize, part_bytes: u64) -> (usize, Charge) {
+        let each_bytes = (part_bytes * DECODED_BYTES_PER_BYTE).max(1);
+        let count = (self.limit_bytes.saturating_sub(self.held.bytes()) / each_bytes).min(most as u64);
+        (count as usize, self.held.charge(count * each_bytes))
+    }
+}
 
 /// Limits the total size of the requests in progress. A request that is alone is accepted whatever its size.
 pub(crate) struct InFlightLimit {

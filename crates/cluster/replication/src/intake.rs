@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, try_join_all};
+use futures::FutureExt;
+use futures::future::{OptionFuture, join, join_all, try_join_all};
 use tideline_consensus::Log;
 use tideline_model::{Error, ErrorCode, Result};
+use tideline_runtime::BULK_BYTES;
 use tideline_scheduler::RequestContext;
 use tideline_state::{Incarnation, ShardRef};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::in_flight::{InFlightLimit, OVERHEAD_BYTES, Turns};
+use crate::in_flight::{BySize, DecodingLimit, InFlightLimit, OVERHEAD_BYTES, Turns};
 use crate::indexing::{DecodedPart, Source};
 use crate::messages::{Notes, Store, bytes_of_notes};
 use crate::parts::{Lease, Note, Part};
@@ -28,7 +30,9 @@ pub(crate) struct Intake {
     part_log: Arc<PartLog>,
     replicas: Arc<Replicas>,
     /// Limits the bytes of the parts that this node is storing for coordinators.
-    storing: InFlightLimit,
+    storing: BySize<InFlightLimit>,
+    /// Large writes wait here while they are still encoded, if the node is slower than its peers.
+    decoding: BySize<DecodingLimit>,
     /// Limits the bytes of the commit notes likewise.
     noting: Turns,
 }
@@ -40,7 +44,8 @@ impl Intake {
             log: replicas.log.clone(),
             part_log: replicas.part_log.clone(),
             replicas,
-            storing: InFlightLimit::new(settings.memory_bytes),
+            storing: BySize::new(OVERHEAD_BYTES, || InFlightLimit::new(settings.memory_bytes)),
+            decoding: BySize::new(BULK_BYTES, || DecodingLimit::new(settings.memory_bytes)),
             noting: Turns::new(settings.memory_bytes / 4),
             settings,
         }
@@ -60,7 +65,7 @@ impl Intake {
         Store { schema, expires, parts, is_small, .. }: Store,
     ) -> Result<Incarnation> {
         let all_bytes = parts.iter().map(Part::size).sum();
-        let _permit = self.storing.try_acquire(all_bytes)?;
+        let _permit = self.storing.of(all_bytes).try_acquire(all_bytes)?;
         let incarnation = self.replicas.await_incarnation().await?;
         self.part_log.reopen_regained_shards(&parts).await?;
         self.replicas.await_readable(&parts).await?;
@@ -69,10 +74,13 @@ impl Intake {
             replica.await_end_of_pause(deadline).await?;
             replica.await_lag_within(self.settings.max_lag, deadline).await?;
         }
+        let mut turn =
+            OptionFuture::from((!is_small).then(|| self.decoding.of(all_bytes).acquire(all_bytes))).await;
         let decode_part = |part: &Part| {
             self.replicas.decode_part(schema.clone(), part.clone(), Source::Coordinator, all_bytes)
         };
         let decoded = try_join_all(parts.iter().map(decode_part)).await?;
+        turn.iter_mut().for_each(|turn| turn.resize(decoded.iter().map(DecodedPart::reserved_bytes).sum()));
         if let Some(part) = parts.first().filter(|_| decoded.iter().any(DecodedPart::has_content)) {
             self.replicas.require_room_to_erase(part.shard.collection, all_bytes).await?;
         }
@@ -102,7 +110,7 @@ impl Intake {
             state.shard(part.shard).is_some_and(|it| it.pending_after(sent_at).any(|it| it.part == part.name))
         };
         let early = parts.iter().zip(decoded).filter(|(part, _)| is_small || !is_committed(part));
-        let indexed = try_join_all(early.map(index));
+        let indexed = try_join_all(early.map(index)).inspect(|_| drop(turn));
         let (stored, indexed) =
             join(self.part_log.parts().put(parts.clone(), Lease::Until(expires)), indexed).await;
         stored.and(indexed).map(|_| incarnation)

@@ -2,6 +2,7 @@
 
 use tokio::sync::Semaphore;
 
+use crate::in_flight::DecodingLimit;
 use crate::replay_turns::ReplayTurns;
 use crate::{Replicas, Settings, history, settings};
 
@@ -19,6 +20,8 @@ pub(crate) struct WorkLimits {
     /// others for reading, so that it runs alone.
     pub tight_checkpoints: tokio::sync::RwLock<()>,
     pub replays: ReplayTurns,
+    /// The parts that all replicas together fetch and index beyond the next of each.
+    pub read_ahead: DecodingLimit,
     pub large_parts: Semaphore,
     pub merges: Semaphore,
     pub copies: Semaphore,
@@ -36,6 +39,7 @@ impl WorkLimits {
             checkpoints: Semaphore::new(settings.cores.div_ceil(2).max(2)),
             tight_checkpoints: Default::default(),
             replays: ReplayTurns::default(),
+            read_ahead: DecodingLimit::new(settings.memory_bytes),
             large_parts: Semaphore::new(history::shards_at_once(settings).min(settings.cores)),
             merges: Semaphore::new(settings.cores.div_ceil(4)),
             copies: Semaphore::new(settings::COPIES_AT_ONCE),

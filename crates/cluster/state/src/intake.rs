@@ -57,9 +57,7 @@ impl ClusterState {
             collection.restored_purge = known.max(*last_purge);
         }
         for (part, &link) in commit.parts.iter().zip(shard_heads) {
-            let shard = collection.shard_mut(part.shard);
-            shard.append(link, head.chain, part, commit);
-            shard.pending.back_mut().expect("a write was appended").restored_at = restored_at;
+            collection.shard_mut(part.shard).append(link, head.chain, part, commit, restored_at);
         }
         self.end_intake_if_whole(at, commit.collection);
         Ok(at)

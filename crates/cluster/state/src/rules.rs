@@ -428,7 +428,7 @@ impl ClusterState {
         for part in &commit.parts {
             if collection.writes_to(part.shard) {
                 let (chain, shard) = (collection.chain, collection.shard_mut(part.shard));
-                shard.append(shard.next_link(at, part.changes), chain, part, commit);
+                shard.append(shard.next_link(at, part.changes), chain, part, commit, None);
             }
         }
         if self.version >= Version::V5 {

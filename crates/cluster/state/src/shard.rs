@@ -3,12 +3,15 @@
 //! A committed write stays in the queue until enough replicas have it in their checkpoints. It is then
 //! *trimmed*. Replicas find the writes that they have to apply in this queue.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod queue;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, NodeId, ShardId, Snapshot};
 
+use self::queue::WriteQueue;
 use crate::{AttributeBits, Commit, IdBits, PartCopies};
 
 /// Names a shard of a particular collection.
@@ -37,7 +40,7 @@ pub struct ShardState {
     /// and has to copy a peer.
     pub trimmed: ChainLink,
     /// The writes after `trimmed`, oldest first.
-    pub pending: VecDeque<PendingWrite>,
+    pub pending: WriteQueue,
     /// The number of the newest write that purged documents here, or 0 if none has. A replica must have
     /// applied it before it serves any snapshot, even an older one.
     pub last_purge: Snapshot,
@@ -251,7 +254,8 @@ impl ShardState {
 
     /// The writes in the queue that are newer than write `number`, oldest first.
     pub fn pending_after(&self, number: Snapshot) -> impl Iterator<Item = &PendingWrite> {
-        self.pending.range(self.pending.partition_point(|pending| pending.link.number <= number)..)
+        self.pending
+            .range(self.pending.partition_point(|pending| pending.link.number <= number)..self.pending.len())
     }
 
     /// Whether a write after `since` may have changed one of the documents `ids`, or without them any
@@ -319,6 +323,7 @@ impl ShardState {
         collection_chain: Digest,
         part: &PartCopies,
         commit: &Commit,
+        restored_at: Option<Snapshot>,
     ) {
         self.pending.push_back(PendingWrite {
             link,
@@ -327,7 +332,7 @@ impl ShardState {
             bytes: part.bytes,
             ids: part.ids,
             patched: commit.patched,
-            restored_at: None,
+            restored_at,
         });
         if commit.purges {
             self.last_purge = link.number;
@@ -383,17 +388,16 @@ impl ShardState {
     /// Writes up to a purge are the exception, and go as soon as a majority have the purge, because their
     /// parts may hold the purged documents. That exception applies only if `hurries_purges`.
     pub(crate) fn trim(&mut self, keep: Backlog, hurries_purges: bool) {
-        let mut backlog = self.backlog_after(Snapshot(0));
         let has_purged = hurries_purges && self.has_saved_last_purge();
-        while let Some(&PendingWrite { link, bytes, .. }) = self.pending.front() {
+        while let Some(&PendingWrite { link, .. }) = self.pending.front() {
             let holds = |replica: &ReplicaAssignment| replica.durable >= Some(link.number);
-            let is_pressing = backlog.exceeds(keep) || has_purged && link.number <= self.last_purge;
+            let is_pressing =
+                self.pending.backlog().exceeds(keep) || has_purged && link.number <= self.last_purge;
             if !(self.holders().all(holds) || is_pressing && self.has_quorum(holds)) {
                 break;
             }
             self.pending.pop_front();
             self.trimmed = link;
-            backlog = Backlog { writes: backlog.writes - 1, bytes: backlog.bytes - bytes };
         }
     }
 }

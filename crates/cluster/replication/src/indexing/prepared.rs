@@ -10,11 +10,17 @@ use tideline_model::{Digest, Result};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
-use crate::indexing::ReadyPart;
+use crate::indexing::{DecodedPart, ReadyPart};
 
 /// An entry that has been neither taken nor renewed for this long will not be asked for soon. Its write was abandoned,
 /// or the replica got the part in another way, or is stuck and may need the memory.
 const MAX_AGE: Duration = Duration::from_secs(30);
+
+impl DecodedPart {
+    pub fn reserved_bytes(&self) -> u64 {
+        self.memory.bytes()
+    }
+}
 
 /// A cache of parts that are ready to be applied. A part that is missing here is simply read from the disk again.
 pub(crate) struct PreparedCache {

@@ -8,6 +8,7 @@
 //! start confirmed. So a part that was found on disk is either committed, or free to go. That holds only if the log
 //! has every commit that the notes name, which the caller must have checked.
 
+mod entries;
 mod kept;
 mod large;
 mod records;
@@ -23,6 +24,7 @@ use tideline_runtime::{Disk, File, is_shortage};
 use tideline_state::{ClusterId, ClusterState, LeaderEpoch, ShardRef};
 use tokio::time::Instant;
 
+use self::entries::Entries;
 use self::kept::{DRAFT, UNCONFIRMED, kept_path_of};
 pub(crate) use self::kept::{Purges, kept_files_on};
 use self::large::INCOMING;
@@ -65,7 +67,7 @@ struct Tail {
 /// Where each part is, and how long it must be kept.
 #[derive(Default)]
 struct Catalog {
-    entries: BTreeMap<Digest, Entry>,
+    entries: Entries,
     file_lengths: BTreeMap<u64, u64>,
     /// The shards of which each file has a part, needed or not.
     file_shards: BTreeMap<u64, BTreeSet<ShardRef>>,
@@ -85,7 +87,7 @@ struct Catalog {
 }
 
 /// Where one part or note is stored, and for how long.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Entry {
     shard: ShardRef,
     file: u64,
@@ -130,7 +132,11 @@ impl PartFiles {
                 // A process that was killed may not have synced. If this fails, reading a part shows the damage.
                 _ = disk.reopen(&path, scanned.length).and_then(|mut file| file.sync());
                 scanned.records.iter().for_each(|(_, entry)| catalog.note_content(entry));
-                add_records(&*disk, &path, scanned.records, &mut catalog.entries)?;
+                for (name, entry) in scanned.records {
+                    if is_preferred(&*disk, &path, (name, entry), &catalog.entries)? {
+                        catalog.entries.insert(name, entry);
+                    }
+                }
                 scanned.notes.values().for_each(|note| catalog.add_note(note));
                 catalog.file_lengths.insert(number, disk.length(&path)?);
             }
@@ -170,12 +176,12 @@ impl PartFiles {
             }
             Lease::Committed(_) => None,
         };
-        self.catalog.lock().entries.values().filter_map(describe).collect()
+        self.catalog.lock().entries.uncommitted().filter_map(describe).collect()
     }
 
     /// The shards that have a part here which may be collected.
     pub fn shards(&self) -> BTreeSet<ShardRef> {
-        self.catalog.lock().entries.values().map(|entry| entry.shard).collect()
+        self.catalog.lock().entries.shards()
     }
 
     /// Returns the part, or `None` if it is absent or damaged.
@@ -212,9 +218,10 @@ impl PartFiles {
     }
 
     pub fn extend(&self, name: Digest, lease: Lease) {
-        if let Some(entry) = self.catalog.lock().entries.get_mut(&name) {
-            entry.lease = entry.lease.extended(lease);
-        }
+        self.catalog
+            .lock()
+            .entries
+            .update(name, |entry| Entry { lease: entry.lease.extended(lease), ..entry });
     }
 
     pub fn has(&self, name: Digest) -> bool {
@@ -228,11 +235,11 @@ impl PartFiles {
 
     /// The writes whose parts are [damaged](Self::is_damaged).
     pub fn damaged_writes(&self) -> Vec<(ShardRef, Snapshot)> {
-        let write_of = |entry: &Entry| match (entry.condition, entry.lease) {
-            (Condition::Damaged, Lease::Committed(number)) => Some((entry.shard, number)),
-            _ => None,
+        let write_of = |entry: &Entry| match entry.lease {
+            Lease::Committed(number) => Some((entry.shard, number)),
+            Lease::Until(_) => None,
         };
-        self.catalog.lock().entries.values().filter_map(write_of).collect()
+        self.catalog.lock().entries.damaged().filter_map(write_of).collect()
     }
 
     /// Forgets the parts of each shard's writes up to the given one, which must be in the node's checkpoint, or in
@@ -244,7 +251,7 @@ impl PartFiles {
             Lease::Committed(number) => saved.get(&entry.shard).is_some_and(|&through| number <= through),
             Lease::Until(_) => false,
         };
-        catalog.has_released |= catalog.entries.extract_if(.., |_, entry| is_saved(entry)).count() > 0;
+        catalog.has_released |= !catalog.entries.extract(is_saved).is_empty();
     }
 
     /// Garbage collection: forgets the parts whose leases are over, and frees their files.
@@ -337,8 +344,8 @@ impl PartFiles {
 
     /// Copies the parts of a file that are still needed to the end of the log, so that the file can be deleted.
     fn vacate(&self, tail: &mut Tail, file: u64, margin_bytes: u64) -> io::Result<()> {
-        let mut entries = self.catalog.lock().entries.clone();
-        entries.retain(|_, entry| entry.file == file);
+        let in_file = |(&name, &entry): (&Digest, &Entry)| (entry.file == file).then_some((name, entry));
+        let entries = BTreeMap::from_iter(self.catalog.lock().entries.iter().filter_map(in_file));
         self.require_room_for(entries.values().map(|entry| entry.length), margin_bytes)?;
         let (mut parts, mut bytes) = (Vec::new(), 0);
         for (name, entry) in in_stored_order(entries) {
@@ -448,11 +455,14 @@ impl PartFiles {
             }
             _ => false,
         };
-        if let Some(now) = self.catalog.lock().entries.get_mut(&name)
-            && (now.file, now.offset) == (entry.file, entry.offset)
-        {
-            now.condition = if is_intact { Condition::Synced } else { Condition::Damaged };
-        }
+        let condition = if is_intact { Condition::Synced } else { Condition::Damaged };
+        self.catalog.lock().entries.update(name, |now| {
+            if (now.file, now.offset) == (entry.file, entry.offset) {
+                Entry { condition, ..now }
+            } else {
+                now
+            }
+        });
         read
     }
 
@@ -495,7 +505,7 @@ impl Catalog {
             if let Some(&entry) = self.entries.get(&name)
                 && !is_intact_on_device(disk, &path_of(entry.file), name, entry)?
             {
-                self.entries.remove(&name);
+                self.entries.remove(name);
             }
         }
         Ok(())
@@ -518,22 +528,15 @@ impl Catalog {
     /// Drops the entries whose leases are over. Returns how many bytes are still needed in each file that has any.
     fn review(&mut self, cluster_state: &ClusterState) -> BTreeMap<u64, u64> {
         self.reviewed_at = cluster_state.position();
-        let mut needed_bytes = BTreeMap::new();
-        self.entries.retain(|&name, entry| {
-            let Some(lease) = entry.lease.reviewed(entry.shard, name, cluster_state) else {
-                // The part may have arrived after the sweep that should have erased it, so another sweep is due.
-                if entry.lease.may_hold_discarded(entry.shard, cluster_state) {
-                    self.swept_at = Snapshot(0);
-                    // In a stream of purges the last one is never trimmed, so `discarded_at` may still be 0.
-                    self.has_released |= cluster_state.shard(entry.shard).is_some();
-                }
-                return false;
-            };
-            entry.lease = lease;
-            *needed_bytes.entry(entry.file).or_default() += (HEADER_BYTES + entry.length) as u64;
-            true
+        self.entries.review(cluster_state, |entry| {
+            // The part may have arrived after the sweep that should have erased it, so another sweep is due.
+            if entry.lease.may_hold_discarded(entry.shard, cluster_state) {
+                self.swept_at = Snapshot(0);
+                // In a stream of purges the last one is never trimmed, so `discarded_at` may still be 0.
+                self.has_released |= cluster_state.shard(entry.shard).is_some();
+            }
         });
-        needed_bytes
+        self.entries.needed_bytes().clone()
     }
 }
 
@@ -541,10 +544,20 @@ fn path_of(number: u64) -> String {
     format!("{FOLDER}/{number:016}")
 }
 
-/// Adds the records of a file to `entries`.
+/// Whether a record of this file is to be listed in `entries`.
 ///
 /// A part that is there already may have been copied to this file just before a power loss. Garbage
 /// collection deletes the record that loses, so the later one wins only if the device has it intact.
+fn is_preferred(
+    disk: &dyn Disk,
+    path: &str,
+    (name, entry): (Digest, Entry),
+    entries: &BTreeMap<Digest, Entry>,
+) -> io::Result<bool> {
+    Ok(!entries.contains_key(&name) || is_intact_on_device(disk, path, name, entry)?)
+}
+
+/// Adds the records of a kept file to `entries`.
 fn add_records(
     disk: &dyn Disk,
     path: &str,
@@ -552,7 +565,7 @@ fn add_records(
     entries: &mut BTreeMap<Digest, Entry>,
 ) -> io::Result<()> {
     for (name, entry) in records {
-        if !entries.contains_key(&name) || is_intact_on_device(disk, path, name, entry)? {
+        if is_preferred(disk, path, (name, entry), entries)? {
             entries.insert(name, entry);
         }
     }

@@ -114,8 +114,11 @@ impl ReplicaDriver {
         // Under a lowered limit, parts that wait would take the room of the checkpoints, which are never refused.
         let is_tight = self.node.lowered_limit.applies() && self.replica.serving_index().is_none();
         // A part that is refused its memory ends the attempt, and the work on those behind it is lost.
-        let read_ahead = if is_tight || self.was_refused_memory { 1 } else { READ_AHEAD };
-        let mut found = stream::iter(writes.to_vec()).map(find).buffered(read_ahead);
+        let most_ahead = if is_tight || self.was_refused_memory { 0 } else { READ_AHEAD - 1 };
+        let largest_bytes = writes.iter().map(|it| it.bytes.min(self.node.settings.whole_part_bytes)).max();
+        let (ahead, _room) = (self.node.work_limits.read_ahead)
+            .acquire_up_to(most_ahead.min(writes.len().saturating_sub(1)), largest_bytes.unwrap_or(0));
+        let mut found = stream::iter(writes.to_vec()).map(find).buffered(1 + ahead);
         let mut batch = ApplyBatch::default();
         let missing = loop {
             let Some((write, supply)) = found.next().await else { break None };

@@ -145,7 +145,8 @@ impl Writer {
             return Ok(E::run_here(&self.intake, errands).await);
         }
         let bytes = errands.iter().map(E::bytes).sum();
-        let _permits = E::MAY_BE_REFUSED.then(|| self.sending.try_acquire(node, bytes)).transpose()?;
+        let _permits =
+            E::MAY_BE_REFUSED.then(|| self.sending.of(bytes).try_acquire(node, bytes)).transpose()?;
         let no_reply = || Error::new(ErrorCode::ShardUnavailable, "no reply");
         // A much smaller node could pass its limit just by receiving what it is going to refuse.
         if E::MAY_BE_REFUSED && bytes > LARGEST_PIECE_BYTES {

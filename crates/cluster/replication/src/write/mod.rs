@@ -29,7 +29,7 @@ use self::calls::Call;
 use self::conditions::{Checker, Conditions};
 use self::group::{Group, WaitingWrite};
 use self::quorum::QuorumTracker;
-use crate::in_flight::{InFlightLimit, PeerLimits, PeerTurns};
+use crate::in_flight::{BySize, InFlightLimit, OVERHEAD_BYTES, PeerLimits, PeerTurns};
 use crate::intake::Intake;
 use crate::messages::Store;
 use crate::parts::{Split, memory_to_split};
@@ -82,9 +82,9 @@ pub struct Writer {
     /// The small writes that wait for the next group.
     joining: mpsc::Sender<WaitingWrite>,
     /// Limits the bytes of all writes that are under way.
-    coordinating: InFlightLimit,
+    coordinating: BySize<InFlightLimit>,
     /// Limits the bytes on their way to each peer, so that a paused peer can't fill this node's memory.
-    sending: PeerLimits,
+    sending: BySize<PeerLimits>,
     /// The bytes of all calls of the large writes that are waiting for a majority. They share this node's link.
     awaited: ByteAccount,
     /// Limits the long runs of notes that are on their way to replicas that lack earlier ones.
@@ -110,10 +110,10 @@ impl Writer {
             history,
             intake,
             joining,
-            coordinating: InFlightLimit::new(memory_bytes),
+            coordinating: BySize::new(OVERHEAD_BYTES, || InFlightLimit::new(memory_bytes)),
             // All peers together may have four times what is being coordinated. Each write goes to about
             // three replicas, and the slowest may still be receiving it after the commit.
-            sending: PeerLimits::new(memory_bytes / 2, 4 * memory_bytes),
+            sending: BySize::new(OVERHEAD_BYTES, || PeerLimits::new(memory_bytes / 2, 4 * memory_bytes)),
             awaited: ByteAccount::default(),
             closing_gaps: PeerTurns::new(memory_bytes / 8),
             committing: Semaphore::new(COMMIT_PERMITS),
@@ -212,7 +212,7 @@ impl Writer {
             key.map(|key| unsalted.map_or(key, |request| IdempotencyKey::for_request(key.name, request)));
         let (fingerprint, answer) = key.map_or((None, None), |key| (key.fingerprint, key.answer.cloned()));
         let split = Split { fingerprint, answer, inherited_keys, ..split };
-        let _permit = self.coordinating.try_acquire(split.bytes())?;
+        let _permit = self.coordinating.of(split.bytes()).try_acquire(split.bytes())?;
         let number = match key.map(|key| (key.name, IdempotencyHash::chosen(id, key.name))) {
             Some((key_name, key)) => match self.commit_once(id, &split, key, conditions, &mut group).await {
                 Err(late) if late.late == Some(Late::Dropped) => {

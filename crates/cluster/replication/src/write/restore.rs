@@ -80,7 +80,7 @@ impl Writer {
             self.split_batch(&collection, ChainLink::default(), writes, chain).await?
         {
             let command = self.command_for(&collection, summary).await?;
-            let _permit = self.coordinating.try_acquire(split.bytes())?;
+            let _permit = self.coordinating.of(split.bytes()).try_acquire(split.bytes())?;
             self.store_and_commit(id, &split, key, command, &Conditions::default(), group).await?;
         }
         self.note_commit(id, first, group).await.map(drop)
@@ -103,7 +103,7 @@ impl Writer {
             decoded.resize(decoded.bytes().min(split.bytes()));
             self.env.memory.refresh();
             let (_permit, cluster_state) =
-                (self.coordinating.try_acquire(split.bytes())?, self.log.cluster_state());
+                (self.coordinating.of(split.bytes()).try_acquire(split.bytes())?, self.log.cluster_state());
             let expires = cluster_state.expiry_after(self.settings.part_lifetime);
             let commit =
                 self.store(&cluster_state, collection.id, &split, key, expires, &mut Group::none()).await?;

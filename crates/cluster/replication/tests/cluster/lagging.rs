@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use tideline_model::{Change, Document, Write};
+use tideline_model::{Change, Document, NodeId, Write};
 use tideline_replication::Settings;
+use tideline_runtime::Purpose;
 use tideline_transport::Service;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, SPARE, until};
 
 const LAGGARD: u32 = 3;
 const PEERS: [u32; 2] = [1, 2];
@@ -82,4 +83,38 @@ async fn parts_that_are_refused_their_memory_are_not_fetched_again_and_again() {
     let fetched = cluster.slowed_calls();
     assert!(fetched > WRITES, "no part was refused");
     assert!(indexed.max(fetched) <= WRITES + WRITES / 2, "{indexed} were indexed, and {fetched} fetched");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_replica_decodes_a_bounded_share_of_its_parts_and_takes_other_writes() {
+    const MEMORY_BYTES: u64 = 8 << 20;
+    let settings = Settings {
+        memory_bytes: MEMORY_BYTES,
+        call_timeout: Duration::from_secs(600),
+        ..Settings::default()
+    };
+    let mut cluster = Cluster::with(settings, 3).await;
+    cluster.create("notes", 3, 1).await;
+    let (laggard, notes) = (cluster.node(LAGGARD), cluster.collection("notes"));
+    sleep(Duration::from_secs(2)).await;
+    laggard.env.take_threads(true);
+    load(&mut cluster, 30, 300 << 10).await;
+    load(&mut cluster, 10, 64 << 10).await;
+    let decoded_bytes = laggard.env.memory.reserved_bytes(Purpose::Growth);
+    assert!((1..=MEMORY_BYTES).contains(&decoded_bytes), "{decoded_bytes} bytes wait to be indexed");
+
+    let is_there = |id: &_| notes.shard(notes.shard_of(id)).unwrap().holder(NodeId(LAGGARD)).is_some();
+    let id = (0..).map(|number: u32| number.to_string().into()).find(is_there).unwrap();
+    let note = Write::new(vec![Change::Upsert(Document {
+        id,
+        text: "note ".repeat(12_000),
+        ..Document::default()
+    })]);
+    let release = async {
+        sleep(Duration::from_secs(1)).await;
+        laggard.env.take_threads(false);
+    };
+    let writer = cluster.node(SPARE).replication.writer.clone();
+    tokio::join!(writer.write("notes", note, None), release).0.unwrap();
+    catch_up(&cluster).await;
 }

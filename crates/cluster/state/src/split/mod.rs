@@ -56,6 +56,16 @@ impl Collection {
         ShardRef { collection: self.id, shard: self.shard_id(child.index() % self.shard_count()) }
     }
 
+    /// How far this shard may be trimmed because it is a child, and its parent's checkpoints have those writes.
+    pub(crate) fn saved_by_parent(&self, child: ShardId) -> Snapshot {
+        match self.shard(child).map(|it| it.role) {
+            Some(ShardRole::Incoming { .. }) => {
+                self.shards[self.parent_of(child).shard.index() as usize].trimmed.number
+            }
+            _ => Snapshot(0),
+        }
+    }
+
     /// The children that the split which is under way gives this serving shard.
     pub fn children_of(&self, parent: ShardId) -> Vec<ShardId> {
         let Some(into) = self.splitting_into().filter(|_| self.serves(parent)) else { return Vec::new() };

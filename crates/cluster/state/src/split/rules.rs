@@ -6,8 +6,8 @@ use std::sync::Arc;
 use tideline_model::{CollectionId, Error, ErrorCode, NodeId, ShardId, Snapshot};
 
 use crate::{
-    Backlog, ChainLink, ChildHistory, ClusterState, Collection, Outcome, Refusal, ShardRef, ShardRole,
-    ShardState, SplitStep,
+    Backlog, ChainLink, ChildHistory, ClusterState, Collection, Outcome, PendingWrite, Refusal, ShardRef,
+    ShardRole, ShardState, SplitStep,
 };
 
 impl Collection {
@@ -86,11 +86,12 @@ impl ShardState {
     /// Puts a child's history before its queue, and computes the hash chains of the queued writes.
     fn chain(&mut self, at: Snapshot, history: &ChildHistory) {
         let mut chain = history.head.chain;
-        for write in &mut self.pending {
+        let chained = |write: &PendingWrite| {
             assert!(history.head.number < write.link.number, "a child's history precedes its queue");
             chain = chain.then(write.link.number, write.link.chain);
-            write.link.chain = chain;
-        }
+            PendingWrite { link: ChainLink { chain, ..write.link }, ..*write }
+        };
+        self.pending = self.pending.iter().map(chained).collect();
         self.trimmed = history.head;
         self.last_purge = self.last_purge.max(history.last_purge);
         let through = self.last_write();
@@ -216,27 +217,23 @@ impl ClusterState {
             self.collection_mut(reported.collection).switch(at);
             self.placed_at = at;
         } else {
-            self.trim_children(reported, keep);
+            for shard in collection.children_of(reported.shard) {
+                self.trim_child(ShardRef { shard, ..reported }, keep);
+            }
         }
     }
 
-    /// Keeps children that are slow to catch up from filling their queues, which would refuse writes. The parent's
+    /// Keeps a child that is slow to catch up from filling its queue, which would refuse writes. The parent's
     /// checkpoints have what it has trimmed, and a replica of the child that lacks those writes copies one.
-    fn trim_children(&mut self, parent: ShardRef, keep: Backlog) {
-        let saved = self.shard(parent).expect("the shard has reported").trimmed.number;
-        let collection = self.collection_mut(parent.collection);
-        for id in collection.children_of(parent.shard) {
-            let child = collection.shard(id).expect("the split is under way").clone();
-            let mut backlog = child.backlog_after(Snapshot(0));
-            for write in child.pending.iter().take_while(|it| it.link.number <= saved) {
-                if child.role.is_unchained() || !backlog.exceeds(keep) {
-                    break;
-                }
-                let child = collection.shard_mut(id);
-                child.pending.pop_front();
-                child.trimmed = write.link;
-                backlog = Backlog { writes: backlog.writes - 1, bytes: backlog.bytes - write.bytes };
-            }
+    fn trim_child(&mut self, child: ShardRef, keep: Backlog) {
+        let collection = self.collection_mut(child.collection);
+        let saved = collection.saved_by_parent(child.shard);
+        let is_due = |child: &ShardState| {
+            child.pending.backlog().exceeds(keep) && child.pending[0].link.number <= saved
+        };
+        while is_due(collection.shard(child.shard).expect("the split is under way")) {
+            let child = collection.shard_mut(child.shard);
+            child.trimmed = child.pending.pop_front().expect("it exceeds a limit").link;
         }
     }
 

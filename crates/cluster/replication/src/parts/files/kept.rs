@@ -70,7 +70,7 @@ impl PartFiles {
         for &number in files.keys() {
             self.disk.rename(&path_of(number), &kept_path_of(number))?;
             let catalog = &mut *self.catalog.lock();
-            catalog.kept.extend(catalog.entries.extract_if(.., |_, entry| entry.file == number));
+            catalog.kept.extend(catalog.entries.extract(|entry| entry.file == number));
             catalog.forget_file(number);
         }
         if !self.catalog.lock().kept.is_empty() {

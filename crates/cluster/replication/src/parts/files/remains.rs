@@ -7,7 +7,6 @@ use tideline_model::Snapshot;
 use tideline_state::{ClusterState, ShardRef};
 
 use super::{FOLDER, PartFiles};
-use crate::parts::Lease;
 
 impl PartFiles {
     /// Returns those of the `shards` of which no file has a part, not even one that is no longer needed.
@@ -43,8 +42,8 @@ impl PartFiles {
         self.collect(cluster_state)?;
         let _no_collection = self.tail.lock();
         let catalog = self.catalog.lock();
-        let waiting = catalog.entries.values().filter(|it| matches!(it.lease, Lease::Until(_)));
-        let waiting = BTreeSet::from_iter(waiting.map(|it| (it.shard, it.stored_after)));
+        let waiting =
+            BTreeSet::from_iter(catalog.entries.uncommitted().map(|it| (it.shard, it.stored_after)));
         drop(catalog);
         // A later collection may have let such a part go, and failed to erase it.
         let is_swept = !self.owes_sweep(cluster_state);

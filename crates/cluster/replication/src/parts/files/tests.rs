@@ -71,6 +71,16 @@ fn one_needed_part_does_not_pin_a_file_nor_is_it_lost_on_the_way_out() {
     }
 }
 
+#[test]
+fn a_collection_does_not_review_the_parts_that_stay() {
+    let files = open(&MemoryDisk::default());
+    let committed = |fill| (part(fill, 1).0, Lease::Committed(Snapshot(fill.into())));
+    files.append(&Vec::from_iter((1..=200).map(committed)), Instant::now()).unwrap();
+    files.collect(&ClusterState::default()).unwrap();
+    let entries = &files.catalog.lock().entries;
+    assert_eq!((entries.len(), entries.reviews.get()), (200, 1));
+}
+
 /// Collection 20 has been dropped, and 99 is yet to come.
 fn after_a_drop() -> ClusterState {
     let mut cluster_state = ClusterState::default();
