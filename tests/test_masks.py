@@ -12,6 +12,7 @@ import pytest
 
 import tideline
 from archive_reader import H
+from known_issues import KNOWN_ISSUE, promise
 from old_clusters import upgraded
 from support import PROGRAM, Cluster, eventually
 from test_archives import Case
@@ -186,3 +187,18 @@ def test_a_backup_from_before_the_chains_of_scopes_must_be_renewed_for_a_new_rec
             assert_verified(case.cluster, [receipt])
         case.backup()
         assert_verified(case.cluster, [receipt])
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("staging", ["unmasked", "backup_without_scope_chains"])
+def test_a_backup_from_before_an_upgrade_verifies_a_new_receipt_of_any_of_its_snapshots(staging):
+    with upgraded_case(staging) as (case, notes):
+        case.write("b")
+        reader = case.cluster.client(key=notes.get("key", case.cluster.key)).collection(case.name)
+        receipt = reader.search(snapshot=notes["idle"], scope=None if "key" in notes else "m1").receipt
+        Path("signers.json").write_text(case.cluster.run("signers"))
+        Path("receipt.json").write_text(json.dumps(receipt))
+        verify = case.cluster.spawn("verify", "receipt.json", "--archive=archive", "--signers=signers.json")
+        said = "".join(verify.communicate())
+        assert "VERIFIED" in said
+        promise(verify.returncode == 0, said)

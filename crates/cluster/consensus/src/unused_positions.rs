@@ -58,4 +58,11 @@ mod tests {
         let last = randoms(1000).fold(Snapshot(50), |known, it| position_beyond(known, 3, it));
         assert!(last.0 < 1 << 53);
     }
+
+    #[test]
+    #[should_panic = "a known issue"]
+    fn two_histories_with_different_draws_share_no_number() {
+        let [one, other] = [1, 2].map(|draw| position_beyond(Snapshot(1000), 1, draw));
+        assert!(one.0.abs_diff(other.0) > 100_000_000, "a known issue: see README.md");
+    }
 }

@@ -227,6 +227,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "a known issue"]
+    fn a_true_place_is_found_after_any_number_of_elections() {
+        let seen = place_in(history([(2, 1), (5, 2)]), 0);
+        let later = (0..LEADER_EPOCHS_KEPT as u64).map(|election| (6 + election, 7 + election));
+        let state = history([(2, 1), (5, 2)].into_iter().chain(later));
+        assert!(state.locate(Lineage(0), seen).is_some(), "a known issue: see README.md");
+    }
+
+    #[test]
     fn a_lost_place_is_lacked_after_any_number_of_elections() {
         let lost = place_in(history([(2, 1), (5, 2)]), 0);
         let later = (0..LEADER_EPOCHS_KEPT as u64).map(|election| (6 + election, 7 + election));

@@ -49,23 +49,37 @@ async fn a_node_may_go_back_until_something_new_has_been_used() {
     assert_eq!(cluster.log(2).read_index().await.unwrap().version(), TODAY);
 }
 
-#[tokio::test(start_paused = true)]
-async fn only_a_force_after_the_upgrade_to_version_6_awaits_confirmation() {
-    let force = async |cluster: &mut Cluster| {
-        cluster.restart_on(1, cluster.disks[&1].copy());
-        [2, 3].into_iter().for_each(|node| cluster.restart_on(node, Default::default()));
-        cluster.expect_refusal(1..=3, "more voters").await;
-        cluster.logs().iter().for_each(|log| log.force_recovery());
-        cluster.expect_collections(0).await;
-    };
-    let awaited =
-        |cluster: &Cluster| tideline_state::Safeguard::ALL.map(|it| cluster.log(2).awaits_confirmation(it));
+async fn force(cluster: &mut Cluster) {
+    cluster.restart_on(1, cluster.disks[&1].copy());
+    [2, 3].into_iter().for_each(|node| cluster.restart_on(node, Default::default()));
+    cluster.expect_refusal(1..=3, "more voters").await;
+    cluster.logs().iter().for_each(|log| log.force_recovery());
+    cluster.expect_collections(0).await;
+}
+
+fn awaited(cluster: &Cluster) -> [bool; 2] {
+    tideline_state::Safeguard::ALL.map(|it| cluster.log(2).awaits_confirmation(it))
+}
+
+async fn forced_at_version_5() -> Cluster {
     let mut cluster = Cluster::new(3, 0);
     cluster.versions = VersionRange { oldest: Version::V4, newest: Version::V5 };
     cluster.start_all(1..=3);
     cluster.wait_ready().await;
     cluster.versions.newest = Version::V6;
     force(&mut cluster).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_force_back_to_a_log_from_before_version_6_awaits_confirmation() {
+    assert_eq!(awaited(&forced_at_version_5().await), [true; 2], "a known issue: see README.md");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_force_after_the_upgrade_to_version_6_awaits_confirmation() {
+    let mut cluster = forced_at_version_5().await;
     for node in (1..=3).map(NodeId) {
         let start = Command::Register { node, replaces: None, nonce: 0, supports: Version::V6 };
         cluster.log(1).commit(start).await.unwrap().unwrap();

@@ -446,3 +446,18 @@ fn a_small_purge_stays_known_when_a_large_one_of_its_collection_makes_room() {
     purge_ids(&mut story, 0..1);
     assert_eq!(story.state.undone_purge(story.cases()), None);
 }
+
+/// Its seal is the same as if nothing had been written at that number, as after 0.8.0 has sealed it anew.
+#[test]
+#[should_panic = "a known issue"]
+fn a_snapshot_that_a_restore_lost_before_version_4_stays_lost_in_another_cluster() {
+    let mut story = Story::new();
+    let origin = story.state.origin_for(story.cases());
+    let lost = story.write_on(&[1, 2]).unwrap();
+    story.log(&Command::DropCollection(story.shard_ref().collection)).unwrap();
+    story.log(&beginning(&story, origin)).unwrap();
+    story.state.snapshot_for(story.cases(), Some(lost)).unwrap_err();
+    let mut other = Story::with_nodes([(0, 0); 4]);
+    other.log(&beginning(&other, story.state.origin_for(story.cases()))).unwrap();
+    assert!(other.state.snapshot_for(other.cases(), Some(lost)).is_err(), "a known issue: see README.md");
+}

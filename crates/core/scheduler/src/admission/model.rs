@@ -433,6 +433,16 @@ fn a_slight_overload_gets_refusals_and_not_late_answers() {
     );
 }
 
+#[test]
+#[should_panic = "a known issue"]
+fn under_one_search_in_a_hundred_is_late_in_a_slight_overload() {
+    for (cluster, seed) in CLUSTERS.into_iter().flat_map(|it| [(it, 1), (it, 5)]) {
+        let World { counted, refused, in_time, .. } =
+            play(Run { load: 1.1, ..at_highest_rate(cluster, 0.5, seed) });
+        assert!((in_time + refused) * 100 >= counted * 99, "a known issue: see README.md");
+    }
+}
+
 /// A split stores each write twice, and leaves more shards to ask. This takes that to cost a fifth of the
 /// capacity, so that nine tenths of the highest rate are too much.
 #[test]

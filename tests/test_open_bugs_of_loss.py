@@ -1,0 +1,72 @@
+"""Ways to lose an acknowledged change, or to get a wrong answer, that are still open."""
+
+import pytest
+
+import tideline
+from known_issues import KNOWN_ISSUE, promise
+from test_archive_ahead import put_back, restart
+from test_archives import Case
+from test_forced_recovery import force_without
+from test_late_requests import REQUESTS, connect, deliver, given_up
+from test_runbook import load
+from test_second_site import sites  # noqa: F401
+from test_third_token_rule import SPELLINGS, collection, ids
+from test_witness import copied  # noqa: F401
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("kind", ["write", "drop", "split"])
+def test_an_undated_request_that_comes_late_undoes_nothing_in_the_first_life_of_a_name(own_cluster, kind):
+    [late] = given_up(own_cluster, [REQUESTS[kind]], is_dated=False)
+    client = own_cluster.client()
+    client.collection("split").cancel_split()
+    for name in "written", "dropped":
+        client.collection(name).write([{"id": "a", "text": "acknowledged"}])
+    with deliver(connect(own_cluster), late) as connection:
+        status = connection.recv(12)[-3:]
+    promise(status != b"200")
+
+
+@KNOWN_ISSUE
+def test_a_patch_that_adds_to_a_full_list_is_refused_or_takes_effect(cluster):
+    case = Case(cluster, attributes={"tags": "keywords"})
+    cases = cluster.client().collection(case.name)
+    cases.write([{"id": "a", "tags": [f"t{number}" for number in range(65_536)]}])
+    answer = case.send("POST", "/write", {"patch": [{"id": "a", "add": {"tags": ["privileged"]}}]})
+    promise(answer.is_client_error or cases.search(filter={"eq": {"tags": "privileged"}}).hits)
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("token_rule", [1, 2])
+def test_a_collection_of_an_earlier_token_rule_finds_a_word_with_a_soft_hyphen(cluster, token_rule):
+    stored, typed = SPELLINGS["soft hyphen"]
+    promise(ids(collection(cluster, {"a": stored}, token_rule=token_rule).search(text=typed)) == ["a"])
+
+
+@KNOWN_ISSUE
+def test_a_new_client_is_not_served_by_a_cluster_that_has_gone_back_whole(copied):  # noqa: F811
+    cluster, cases = copied
+    written = cases.ranking().count
+    restart(cluster, lambda: put_back(cluster))
+    try:
+        promise(cluster.client(retry_for_s=0).collection("cases").ranking().count == written)
+    except tideline.Error:
+        pass
+
+
+@KNOWN_ISSUE
+def test_a_write_outlasts_the_loss_of_both_disks_that_have_it(own_cluster):
+    cases, _ = load(own_cluster)
+    force_without(own_cluster, lambda: cases.write([{"id": "last"}]))
+    promise(own_cluster.client().collection("cases").search(filter={"eq": {"_id": "last"}}).hits)
+
+
+@KNOWN_ISSUE
+def test_the_first_site_acknowledges_no_write_that_a_promotion_lacks(sites):  # noqa: F811
+    case = Case(sites.first)
+    case.write("a")
+    with sites.following():
+        sites.back_up(case)
+    sites.second.run("collection", "promote", "--all")
+    answer = case.send("POST", "/write", {"upsert": [{"id": "b"}]})
+    promise(not answer.is_success or sites.copy(case).found() == ["a", "b"])
