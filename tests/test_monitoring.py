@@ -78,3 +78,10 @@ def test_each_alert_leads_to_a_heading_of_the_runbook():
 def test_the_metrics_follow_the_conventions(cluster, cases):
     page = cluster.http.get(cluster.urls[0] + "/metrics").content
     subprocess.run(["promtool", "check", "metrics"], input=page, check=True)
+
+
+def test_the_dashboard_counts_every_kind_of_write_and_search():
+    patterns = re.findall(r'request_duration_seconds_count{route=~"([^"]*\|[^"]*)"', " ".join(PLOTS))
+    of_one = "write load patch purge search searches explain terms".split()
+    routes = ["/v1/search", "/v1/rerun", *(f"/v1/collections/{{name}}/{it}" for it in of_one)]
+    assert [route for route in routes if not any(re.fullmatch(it, route) for it in patterns)] == []

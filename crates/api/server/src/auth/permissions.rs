@@ -30,7 +30,8 @@ pub fn is_search(route: &str) -> bool {
 pub fn is_repair(method: &str, route: &str) -> bool {
     matches!(
         (method, route),
-        ("DELETE", "/v1/keys/{key}" | "/v1/collections/{name}" | "/v1/collections/{name}/split")
+        ("DELETE", "/v1/keys/{key}" | "/v1/grants/{group}" | "/v1/collections/{name}")
+            | ("DELETE", "/v1/collections/{name}/split" | "/v1/collections/{name}/holds/{label}")
     ) || route.starts_with("/v1/cluster/")
 }
 
