@@ -130,8 +130,11 @@ def test_keys_grants_and_shard_counts_come_with_an_archive(lone_node, site, is_e
     lone_node.run("backup", *ALL, "--with-access", *(["--recipient", PUBLIC_KEY] if is_encrypted else []))
     lone_node.run("key", "revoke", "revoked")
     lone_node.run("backup", *ALL)
-    record = Path("archive/.access").read_bytes()
-    assert record.startswith(b"age-encryption") == is_encrypted and confined.encode() not in record
+    record = newest_record(Path("archive"), ".access").read_bytes()
+    assert (
+        record.split(b"\n")[1].startswith(b"age-encryption") == is_encrypted
+        and confined.encode() not in record
+    )
     Path("key").write_text(SECRET_KEY)
     site.run("restore", *ALL, "--with-access", "--identity", "key")
     assert Case(site, case.name).ok("GET", "")["shards"] == 3

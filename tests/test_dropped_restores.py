@@ -57,7 +57,7 @@ def test_a_backup_of_another_cluster_verifies_after_its_restore_was_dropped(else
     assert_verdict("first.json", 0, flags=["--archive=first"])
 
 
-@pytest.mark.parametrize("is_last", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("is_last", [True, False])
 def test_a_backup_of_a_restored_collection_verifies_after_its_drop(tmp_path, is_last):
     with Cluster(tmp_path / "lone", nodes=1) as cluster:
         case = Case(cluster, shards=1)

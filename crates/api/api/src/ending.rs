@@ -63,6 +63,11 @@ impl Ending {
         Self { signature: key.sign(unsigned.message()), ..unsigned }
     }
 
+    /// The other archive that alone has the collection's last writes, if there is one.
+    pub fn elsewhere(&self) -> Option<&str> {
+        self.closure.as_ref()?.elsewhere.as_deref()
+    }
+
     /// Verifies the signature. The caller must decide whether to trust its key.
     pub fn check(&self) -> Result<()> {
         tideline_signature::check(self.message(), &self.signer, &self.signature).map(drop)

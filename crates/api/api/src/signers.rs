@@ -157,6 +157,14 @@ impl SignerList {
         self.signers.iter().any(|signer| signer.key == key && !signer.retired)
     }
 
+    /// Whether the key is one of this list's own cluster, and that has taken the sealed collection from the seal's.
+    pub fn is_of_a_taker(&self, key: &str, seal: &Seal) -> bool {
+        let entry = |key| self.signers.iter().find(|it| it.key == key);
+        entry(key).is_some_and(|it| it.node.is_some())
+            && entry(&seal.signer)
+                .is_some_and(|it| it.came_with.iter().any(|end| end.is_of(&seal.collection)))
+    }
+
     /// Fails unless the page's key could have signed it, and returns that key's entry.
     pub fn check_production(&self, page: &ProductionPage) -> Result<&SignerBody> {
         Ok(self.signer("list", &page.signer, &page.collection, page.snapshot, None)?.0)

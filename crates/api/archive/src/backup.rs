@@ -31,6 +31,7 @@ use crate::keys;
 use crate::manifest::{KEYS, ListedFile, MANIFEST, Manifest, Run, SCOPE_CHAINS};
 use crate::names::{add_uploads, are_copies, kind_of, last_write_in, noted_by};
 use crate::outdated;
+use crate::ownership::Intent;
 use crate::plan::{Progress, plan, repeat};
 use crate::purge_pause::PurgePause;
 use crate::reader::{Misplaced, Reader};
@@ -38,7 +39,7 @@ use crate::reading_key::ReadingKey;
 use crate::record::Record;
 use crate::sequel::{has_history_of, require_sequel};
 use crate::series::{Newest, Overtaken};
-use crate::standing::Standing;
+use crate::standing::{Standing, Wish};
 use crate::store::Archive;
 use crate::wire::{Plan, PurgesWait};
 
@@ -73,6 +74,10 @@ pub struct BackupOptions {
     pub progress: Progress,
     /// Whether this is a step of closing the collection. No other backup is made of one that is closing.
     pub is_for_closing: bool,
+    /// Whether to close a collection that the nodes lack the memory to open again.
+    pub closes_without_room: bool,
+    /// Whether the operator has said that any other cluster with a right to the archive is gone for good.
+    pub takes_over: bool,
     pub shared: Arc<Shared>,
 }
 
@@ -177,7 +182,6 @@ pub async fn backup(
     // This comes first, so that a misspelt name leaves no folder in the archive. It comes before the seal,
     // and each page is compared with it, so that the seal and the pages are of one history.
     let mut planned = plan(nodes, collection, archive).await?;
-    archive.require_site(collection, &planned.site).await?;
     for _ in 1..MOST_BEGINNINGS {
         let outcome = try_backup(nodes, collection, archive, &planned, options.clone()).await;
         if !outcome.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
@@ -207,6 +211,11 @@ async fn try_backup(
         ),
     })?;
     let old = futures::future::OptionFuture::from(old.map(Reader::with_renewal)).await.transpose()?;
+    let wish = Wish { intent: Intent::BackUp, is_home: false, takes_over: options.takes_over };
+    let standing = match &old {
+        Some(old) => old.next_standing(nodes, wish).await?.expect("a backup is either written or refused"),
+        None => archive.first_standing(&plan.site, options.takes_over).await?,
+    };
     let current = old.as_ref().and_then(Reader::manifest);
     let seal = options.seal(nodes, collection).await?;
     options.recipients = options.recipients_for(archive, old.as_ref(), &seal).await?;
@@ -233,7 +242,7 @@ async fn try_backup(
         require_sequel(old, &seal, copier).await?;
     }
     let base = current.filter(|it| it.recipients == options.recipients);
-    let (draft, copied_since_keys, summary, standing) = Default::default();
+    let (draft, copied_since_keys, summary) = Default::default();
     let save_at = Instant::now() + SAVE_EVERY;
     let mut backup = Backup {
         copier,
@@ -487,7 +496,10 @@ impl Backup<'_> {
         let noted = add_uploads(&mut files, manifest.files().map(|it| it.0));
         let outdated =
             outdated::note(archive, collection, &mut files, is_newly_encrypted && old.is_some()).await?;
-        archive.require_site(collection, &plan.site).await?;
+        if old.is_none() {
+            // A promotion meanwhile had no record of this collection to succeed.
+            archive.first_standing(&plan.site, self.options.takes_over).await?;
+        }
         let json = RawValue::from_string(serde_json::to_string_pretty(&manifest)?)?;
         let record =
             Record::new(Some(&json), self.standing.clone()).append(archive, collection, self.newest).await?;

@@ -13,14 +13,18 @@ use tokio::time::{Instant, sleep};
 
 use crate::backup::{BackupOptions, backup};
 use crate::check::Damaged;
-use crate::ending::{archive_holds, sign_ending};
+use crate::ending::{Endings, sign_ending};
 use crate::folder::Locked;
+use crate::headroom::require_room_to_open;
 use crate::manifest::MANIFEST;
-use crate::plan::{Progress, describe, site_of, take_step};
+use crate::ownership::Intent;
+use crate::plan::{Progress, describe, take_step};
 use crate::reader::Reader;
-use crate::restore::fill;
+use crate::restore::RestoreOptions;
 use crate::series::Overtaken;
+use crate::standing::{Standing, Wish};
 use crate::store::Archive;
+use crate::take::Taking;
 use crate::wire::Step;
 
 /// A node that is up has deleted its replicas long before.
@@ -65,7 +69,11 @@ async fn try_to_close(
     if found.state == CollectionState::Open {
         // The collection serves during most of the copying, and goes on serving if the archive is unfit.
         backup(nodes, name, archive, options.clone()).await?;
-        archive.reader(name).await?.require_identity().await?;
+        let reader = archive.reader(name).await?;
+        reader.require_identity().await?;
+        if !options.closes_without_room {
+            require_room_to_open(nodes, &found, &reader).await?;
+        }
     }
     if take_step(nodes, name, &Step::BeginClosing).await?.state != CollectionState::Closing {
         return wait_for_deletion(nodes, leave_to_archive(nodes, name, archive, &options.progress).await?)
@@ -94,20 +102,22 @@ async fn leave_to_archive(
     let _lock = archive.prepare(name).await?;
     let lack = || format!("{} has no backup of {name}", archive.location);
     let reader = Reader::decode(archive, name, &archive.newest(name, MANIFEST).await?)?.with_context(lack)?;
+    let wish = Wish { intent: Intent::RecordEnd, is_home: false, takes_over: false };
+    let standing = reader.next_standing(nodes, wish).await?;
     let ending = sign_ending(nodes, &reader).await?;
     let is_all_here = |it: &Ending| it.closure.as_ref().is_some_and(|closure| closure.elsewhere.is_none());
     let ending = ending.filter(is_all_here).with_context(|| {
         format!("{name} has been opened meanwhile, or {} doesn't have exactly its writes", archive.location)
     })?;
     reader.read_back(progress).await?;
-    let reader = match reader.is_kept_from(&site_of(nodes).await?).await? {
-        true => reader.settled().await?,
-        false => reader.put_ending(&ending).await?,
+    let reader = match standing {
+        Some(standing) => reader.succeed(Standing { ending: Some(ending), ..standing }).await?,
+        None => reader.settled().await?,
     };
     reader.read_record_back().await?;
     let close = Step::Close { seal: reader.seal().clone().into(), archive: archive.address()?, ending: None };
     let collection = take_step(nodes, name, &close).await?;
-    archive_holds(nodes, &collection, |_| Ok(archive.afresh())).await?;
+    Endings::new(nodes, false).archive_holds(&collection, |_| Ok(archive.afresh())).await?;
     Ok(Closed { collection, reader })
 }
 
@@ -126,31 +136,25 @@ pub async fn open(
     nodes: &Failover,
     name: &str,
     archive: impl FnOnce(&str) -> Result<Archive>,
-    progress: Progress,
+    options: RestoreOptions,
 ) -> Result<CollectionBody> {
     let Some(closed_into) = describe(nodes, name).await?.archive else {
         return take_step(nodes, name, &Step::Open { seal: None }).await;
     };
     let mut reader = archive(&closed_into)?.reader(name).await?;
     loop {
-        match open_from(nodes, &reader, &progress).await {
+        match open_from(nodes, &reader, &options).await {
             Err(error) => reader = reader.successor(error).await?,
             opened => return opened,
         }
     }
 }
 
-async fn open_from(nodes: &Failover, reader: &Reader, progress: &Progress) -> Result<CollectionBody> {
-    let name = &reader.seal().collection;
-    reader.require_identity().await?;
-    reader.require_files().await?;
-    let begun = take_step(nodes, name, &Step::Open { seal: Some(reader.seal().clone().into()) }).await?;
-    if begun.state == CollectionState::Opening {
-        let filled = fill(nodes, reader, None, progress.clone()).await;
-        filled.with_context(|| {
-            format!("the opening of {name} has not ended: repeat it, or close {name} again")
-        })?;
-    }
+async fn open_from(nodes: &Failover, reader: &Reader, options: &RestoreOptions) -> Result<CollectionBody> {
+    let (name, step) = (&reader.seal().collection, Step::Open { seal: Some(reader.seal().clone().into()) });
+    Taking { nodes, reader, ending: None, stays_closed: false, options }
+        .run(take_step(nodes, name, &step))
+        .await?;
     let opened = describe(nodes, name).await?;
     ensure!(opened.state == CollectionState::Open, "{name} is {} again", opened.state);
     Ok(opened)

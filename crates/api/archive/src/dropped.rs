@@ -3,31 +3,45 @@
 //! No backup can erase those, since the cluster keeps neither the purged ids nor a history to sign.
 
 use anyhow::{Result, bail};
-use tideline_client::Failover;
+use tideline_client::{Failover, Failure};
 use tideline_model::{ErrorCode, Snapshot};
 
 use crate::names::{add_uploads, last_write_in};
-use crate::plan::{ask, repeat};
+use crate::plan::{ask, plan, repeat};
 use crate::store::Archive;
 use crate::wire::{Dropped, PlanRequest};
 
-/// Fails if the archive may hold content that was purged from a collection which the cluster has since dropped.
-pub async fn require_purges_of_dropped(nodes: &Failover, collection: &str, archive: &Archive) -> Result<()> {
+/// Fails if the archive may hold content that was purged from a collection which the cluster has since dropped. Returns
+/// `false` if the key may not ask about that name.
+pub async fn require_purges_of_dropped(
+    nodes: &Failover,
+    collection: &str,
+    archive: &Archive,
+) -> Result<bool> {
     let request = PlanRequest {
         dropped: Some(describe(archive, collection).await?),
         ..PlanRequest::new(archive.address()?)
     };
     let Err(failure) = repeat(nodes, |node| ask(node, collection, "plan", &request)).await else {
-        return Ok(());
+        return Ok(true);
     };
     match failure.code() {
         Some(ErrorCode::Conflict) => bail!(
             "{failure}. Restore it by its name, purge those documents again, back it up and drop it. Or move its folder out of the archive, \
              as you must if the cluster doesn't know the purged ids: those from before its upgrade, or of another cluster"
         ),
-        // The key may be for other collections, and a node from before version 6 doesn't know the question.
-        Some(ErrorCode::NotFound | ErrorCode::Forbidden | ErrorCode::InvalidRequest) => Ok(()),
+        Some(ErrorCode::NotFound) => Ok(true),
+        Some(ErrorCode::Forbidden) => Ok(false),
         _ => Err(failure.into()),
+    }
+}
+
+/// A purge that a collection's restore has undone, and that nobody has repeated. The collection may be closed.
+pub async fn undone_purge(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Option<Snapshot>> {
+    match plan(nodes, collection, archive).await {
+        // It has been dropped meanwhile, or the node is of release 0.9.0.
+        Err(error) if error.downcast_ref().is_some_and(|it: &Failure| !it.is_retryable()) => Ok(None),
+        plan => Ok(plan?.undone_purge),
     }
 }
 

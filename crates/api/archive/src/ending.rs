@@ -3,17 +3,21 @@
 //! The ending is signed, and goes into a new record with the same manifest. The backup itself stays as it is, whatever its
 //! version, and still restores and verifies. A later backup's record has no ending.
 
-use anyhow::{Context, Result, ensure};
-use tideline_api::{Ending, Seal};
+use anyhow::{Context, Result, bail, ensure};
+use tideline_api::{Closure, Ending, Seal};
 use tideline_client::{CollectionBody, Failover, Failure};
 use tideline_model::{Digest, ErrorCode};
 
 use crate::manifest::MANIFEST;
 use crate::names::ENDING;
-use crate::plan::{ask, repeat, site_of, take_step};
+use crate::ownership::Intent;
+use crate::plan::{ask, repeat, take_step};
 use crate::reader::Reader;
+use crate::series::Overtaken;
+use crate::standing::{MOST_TRIES, Standing, Wish};
 use crate::store::{Archive, is_of_store};
-use crate::wire::{EndingRequest, Step};
+use crate::trust::Trust;
+use crate::wire::Step;
 
 /// Releases up to 0.9.0 kept an ending in a file of this name.
 fn file_name(seal: &Seal) -> String {
@@ -47,106 +51,126 @@ impl Reader {
         self.ending().await.or_else(|error| if is_of_store(&error) { Err(error) } else { Ok(None) })
     }
 
-    pub(crate) fn ending_path(&self) -> String {
+    fn ending_path(&self) -> String {
         if self.record.number == 0 { self.path(&file_name(self.stored_seal())) } else { self.record_path() }
     }
-
-    pub(crate) async fn put_ending(&self, ending: &Ending) -> Result<Self> {
-        let mut standing = self.standing().await?;
-        standing.ending = Some(ending.clone());
-        self.succeed(standing).await
-    }
 }
 
-/// The names that have had a drop in the cluster, and that the key may back up. A node of an earlier release tells none.
+/// The names that have had a drop in the cluster, and that the key may back up.
 pub async fn dropped_names(nodes: &Failover) -> Result<Vec<String>> {
-    match repeat(nodes, |node| async move { node.dropped_names().await }).await {
-        Err(failure) if matches!(failure.code(), Some(ErrorCode::NotFound | ErrorCode::Forbidden)) => {
-            Ok(Vec::new())
+    Ok(repeat(nodes, |node| async move { node.dropped_names().await }).await?)
+}
+
+/// Brings the endings of one cluster's collections to archives.
+pub struct Endings<'a> {
+    nodes: &'a Failover,
+    takes_over: bool,
+    /// It knows the keys that the cluster has in use.
+    trust: Trust,
+}
+
+impl<'a> Endings<'a> {
+    pub fn new(nodes: &'a Failover, takes_over: bool) -> Self {
+        Self { nodes, takes_over, trust: Trust::default() }
+    }
+
+    /// Stores and returns an ending, if the cluster has dropped or closed the very collection that the archive has under this
+    /// name, and the archive doesn't say so with a key in use. It fails unless the archive says so afterwards.
+    pub async fn record(
+        &self,
+        name: &str,
+        closed: Option<&CollectionBody>,
+        archive: &Archive,
+    ) -> Result<Option<Ending>> {
+        for _ in 0..MOST_TRIES {
+            match self.try_to_record(name, closed, archive).await {
+                Err(error) if error.is::<Overtaken>() => {}
+                recorded => return recorded,
+            }
         }
-        names => Ok(names?),
+        bail!(Overtaken)
+    }
+
+    async fn try_to_record(
+        &self,
+        name: &str,
+        closed: Option<&CollectionBody>,
+        archive: &Archive,
+    ) -> Result<Option<Ending>> {
+        let is_home = closed.and_then(|it| it.archive.as_ref()).is_some_and(|it| archive.is_at(it));
+        let Some(reader) = sound_backup(archive, name).await? else {
+            ensure!(!is_home, "it was closed into this archive, but its manifest is missing or damaged");
+            return Ok(None);
+        };
+        let current = reader.sound_ending().await?.filter(|ending| {
+            ending
+                .closure
+                .as_ref()
+                .zip(closed)
+                .is_some_and(|(it, closed)| describes(it, reader.seal(), closed))
+        });
+        // This spares a question about each of thousands of closed collections.
+        let can_stay = match &current {
+            Some(it) => self.trust.is_in_use(self.nodes, &it.signer, &it.signature).await?,
+            None => false,
+        };
+        let wish = Wish { intent: Intent::RecordEnd, is_home, takes_over: self.takes_over };
+        let standing = if can_stay { None } else { reader.next_standing(self.nodes, wish).await? };
+        let ending = if standing.is_some() { sign_ending(self.nodes, &reader).await? } else { None };
+        match standing.filter(|_| ending.is_some()) {
+            Some(standing) => _ = reader.succeed(Standing { ending: ending.clone(), ..standing }).await?,
+            None if can_stay => _ = reader.settled().await?,
+            None => {}
+        }
+        if current.is_some() || ending.as_ref().is_some_and(|it| it.closure.is_some()) {
+            closed.map_or(Ok(()), |closed| require_purges(&reader, closed))?;
+        }
+        Ok(ending)
+    }
+
+    /// Brings a closed collection's holds to `own`, the archive that it is closed into, if they have changed since. The
+    /// cluster keeps track of that, so an archive that lacks nothing can be out of reach.
+    pub async fn archive_holds(
+        &self,
+        closed: &CollectionBody,
+        own: impl FnOnce(&str) -> Result<Archive>,
+    ) -> Result<Option<Ending>> {
+        let Some((changed_at, location)) = closed.unarchived_holds_at.zip(closed.archive.as_ref()) else {
+            return Ok(None);
+        };
+        let stored = async { self.record(&closed.name, Some(closed), &own(location)?).await };
+        let stored = stored
+            .await
+            .with_context(|| format!("its holds have changed, and can't be recorded in {location}"))?;
+        match take_step(self.nodes, &closed.name, &Step::NoteHoldsArchived(changed_at)).await {
+            // An admin of one collection can't say so, and looks again each time.
+            Err(error) if error.downcast_ref().and_then(Failure::code) != Some(ErrorCode::Forbidden) => {
+                Err(error)
+            }
+            _ => Ok(stored),
+        }
     }
 }
 
-/// Stores and returns a record, if the cluster has dropped the very collection that the archive has under this name, and the
-/// archive doesn't say so yet. A damaged record is replaced.
-pub async fn record_drop(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Option<Ending>> {
-    let Some(reader) = sound_backup(archive, collection).await? else { return Ok(None) };
-    if reader.sound_ending().await?.is_some_and(|ending| ending.closure.is_none()) {
-        return Ok(None);
-    }
-    store(nodes, &reader, sign_ending(nodes, &reader).await?.filter(|it| it.closure.is_none())).await
+/// Whether the record beside this seal has the collection's holds, and says truly where its last write is.
+fn describes(closure: &Closure, seal: &Seal, closed: &CollectionBody) -> bool {
+    let holds = closed.holds.iter().map(|label| (label, closed.hold_scopes.get(label)));
+    let is_placed = match &closure.elsewhere {
+        None => seal.last_write == closed.snapshot,
+        elsewhere => seal.last_write < closed.snapshot && *elsewhere == closed.archive,
+    };
+    is_placed && holds.eq(closure.holds.iter().map(|(label, scope)| (label, scope.as_ref())))
 }
 
-/// Likewise for a closed collection, whose record also has its holds. It then fails if the backup lacks one of its purges.
-/// One whose key `trust` doesn't have in use is signed anew.
-pub async fn record_closure(
-    nodes: &Failover,
-    closed: &CollectionBody,
-    archive: &Archive,
-    trust: &crate::Trust,
-) -> Result<Option<Ending>> {
-    let Some(reader) = sound_backup(archive, &closed.name).await? else {
-        let is_only_copy = closed.archive.as_ref().is_some_and(|it| archive.is_at(it));
-        ensure!(!is_only_copy, "it was closed into this archive, but its manifest is missing or damaged");
-        return Ok(None);
-    };
-    let has_holds = |closure: &tideline_api::Closure| {
-        let holds = closed.holds.iter().map(|label| (label, closed.hold_scopes.get(label)));
-        holds.eq(closure.holds.iter().map(|(label, scope)| (label, scope.as_ref())))
-    };
-    let is_behind = reader.seal().last_write < closed.snapshot;
-    ensure!(
-        !is_behind || !closed.archive.as_ref().is_some_and(|it| archive.is_at(it)),
-        "it was closed into this archive, which has only its writes up to {}",
-        reader.seal().last_write
-    );
-    let current = reader.sound_ending().await?.filter(|ending| {
-        ending
-            .closure
-            .as_ref()
-            .is_some_and(|it| has_holds(it) && (!is_behind || it.elsewhere == closed.archive))
-    });
-    let is_current = current.is_some();
-    let can_stay = match current {
-        Some(Ending { signer, signature, .. }) => trust.is_in_use(nodes, &signer, &signature).await?,
-        None => false,
-    };
-    let stored = match can_stay {
-        true => reader.settled().await.map(|_| None)?,
-        false => store(nodes, &reader, sign_ending(nodes, &reader).await?).await?,
-    };
+fn require_purges(reader: &Reader, closed: &CollectionBody) -> Result<()> {
     let owes_erasure = reader.manifest().is_some_and(|it| it.runs.iter().any(|run| run.owes_erasure));
     ensure!(
-        !(is_current || stored.is_some()) || !owes_erasure && closed.last_purge <= reader.seal().last_write,
+        !owes_erasure && closed.last_purge <= reader.seal().last_write,
         "it was closed before its purge at write {} had reached this archive. Open it, back it up and close it again, or \
          move its folder out of the archive",
         closed.last_purge
     );
-    Ok(stored)
-}
-
-/// Brings a closed collection's holds to `own`, the archive that it is closed into, if they have changed since. The cluster
-/// keeps track of that, so an archive that lacks nothing can be out of reach.
-pub async fn archive_holds(
-    nodes: &Failover,
-    closed: &CollectionBody,
-    own: impl FnOnce(&str) -> Result<Archive>,
-) -> Result<Option<Ending>> {
-    let Some((changed_at, location)) = closed.unarchived_holds_at.zip(closed.archive.as_ref()) else {
-        return Ok(None);
-    };
-    let stored = async { record_closure(nodes, closed, &own(location)?, &crate::Trust::default()).await };
-    let stored = stored
-        .await
-        .with_context(|| format!("its holds have changed, and can't be recorded in {location}"))?;
-    match take_step(nodes, &closed.name, &Step::NoteHoldsArchived(changed_at)).await {
-        // An admin of one collection can't say so, and looks again each time.
-        Err(error) if error.downcast_ref().and_then(Failure::code) != Some(ErrorCode::Forbidden) => {
-            Err(error)
-        }
-        _ => Ok(stored),
-    }
+    Ok(())
 }
 
 /// No restore can bring back a collection whose manifest is unsound.
@@ -160,18 +184,7 @@ async fn sound_backup(archive: &Archive, collection: &str) -> Result<Option<Read
 
 /// What the cluster says of the backup's collection, if it has dropped that or no longer has it open.
 pub(crate) async fn sign_ending(nodes: &Failover, reader: &Reader) -> Result<Option<Ending>> {
-    let request = &EndingRequest { seal: reader.stored_seal().clone(), through: reader.seal().through };
+    let request = &reader.ending_request();
     let reply = repeat(nodes, |node| ask(node, &request.seal.collection, "ending", request)).await?;
     Ok(serde_json::from_slice(&reply)?)
-}
-
-/// The record of another site's closing stays.
-async fn store(nodes: &Failover, reader: &Reader, ending: Option<Ending>) -> Result<Option<Ending>> {
-    let Some(ending) = ending else { return Ok(None) };
-    let site = site_of(nodes).await?;
-    reader.archive.require_site(&ending.collection, &site).await?;
-    if reader.is_kept_from(&site).await? {
-        return Ok(None);
-    }
-    reader.put_ending(&ending).await.map(|_| Some(ending))
 }

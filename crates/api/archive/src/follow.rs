@@ -1,26 +1,23 @@
-//! Keeps a second site up to date with an archive, and promotes it.
+//! Keeps a second site up to date with an archive.
 //!
 //! The cluster records which backup each follower has, so the command keeps nothing, and several may run at once.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use tideline_api::{CollectionState, Ending, Seal};
+use tideline_api::{AccessRecord, Ending, Seal};
 use tideline_client::{CollectionBody, Failover};
-use tideline_model::Snapshot;
 
-use crate::backup::{BackupOptions, backup};
-use crate::plan::{ask_cluster, describe, plan, repeat, take_step};
+use crate::access::{self, AccessTaken};
+use crate::ownership::{Intent, Knowledge, Local, Site, State, Tenure, Verdict, decide};
+use crate::plan::{ask_cluster, plan, take_step};
 use crate::reader::Reader;
-use crate::restore::{RestoreOptions, beginning, fill, key_check};
-use crate::store::{Archive, COLLECTIONS_AT_ONCE, ROOT};
-use crate::wire::{Follower, Followers, FollowersRequest, Step};
-
-/// A first site that is still up may end a backup while a promotion takes the one before.
-const PROMOTION_TRIES: u32 = 6;
-const PAUSE_AFTER_A_TRY: Duration = Duration::from_millis(250);
+use crate::restore::RestoreOptions;
+use crate::standing::{Owner, Standing, state_of};
+use crate::store::{Archive, COLLECTIONS_AT_ONCE, READS_AT_ONCE};
+use crate::take::Taking;
+use crate::wire::{AccessPurpose, Follower, Followers, FollowersRequest, Step, TakeAccess};
 
 /// What one look at the archive has done to a collection.
 #[derive(Debug)]
@@ -34,40 +31,56 @@ pub enum Followed {
     Elsewhere(String),
 }
 
-/// Both are unknown if an earlier try has taken the collection over.
+/// The copy of the keys and grants that a command has taken last.
 #[derive(Default)]
-pub struct TakenOver {
-    /// The follower has every write that the first site had at this time.
-    pub known_until: Option<String>,
-    pub own_seal: Option<Seal>,
+pub struct FollowedAccess {
+    record: AccessRecord,
+    waiting: Vec<String>,
 }
 
 /// A second site, as of one look at its followers.
 pub struct SecondSite<'a> {
-    nodes: &'a Failover,
-    archive: &'a Archive,
-    options: RestoreOptions,
-    known: Followers,
+    pub(crate) nodes: &'a Failover,
+    pub(crate) archive: &'a Archive,
+    pub(crate) options: RestoreOptions,
+    pub(crate) known: Followers,
+    archive_owner: Option<Owner>,
+}
+
+/// The followers of the archive, however its location was spelt.
+async fn followers_of(nodes: &Failover, archive: &Archive) -> Result<Followers> {
+    let ask = async |archive| {
+        ask_cluster::<Followers>(
+            nodes,
+            ["restore", "followers"],
+            &FollowersRequest { archive, further: Vec::new(), names_changed_at: None },
+        )
+        .await
+    };
+    let mut known = ask(archive.address()?).await?;
+    let locations = BTreeSet::from_iter(known.others.values().cloned());
+    for location in locations.into_iter().filter(|it| archive.is_at(it)) {
+        known.others.retain(|_, other| *other != location);
+        let Followers { followed_keys, followers, .. } = ask(location).await?;
+        known.followed_keys.extend(followed_keys);
+        known.followers.extend(followers);
+    }
+    Ok(known)
 }
 
 impl<'a> SecondSite<'a> {
     /// Also trusts the keys that were in use by the backups which its followers have, unless the given list retires them.
     pub async fn new(nodes: &'a Failover, archive: &'a Archive, mut options: RestoreOptions) -> Result<Self> {
-        let request = FollowersRequest { archive: archive.address()?, further: Vec::new() };
-        let known: Followers = ask_cluster(nodes, ["restore", "followers"], &request).await?;
+        let known = followers_of(nodes, archive).await?;
         let listed = options.trust.list.iter().flat_map(|list| &list.signers);
         let retired =
             BTreeSet::from_iter(listed.filter(|it| it.retired && it.node.is_some()).map(|it| &it.key));
         options.trust.keys.extend(known.followed_keys.iter().filter(|it| !retired.contains(it)).cloned());
-        Ok(Self { nodes, archive, options, known })
+        Ok(Self { nodes, archive, options, known, archive_owner: archive.owner().await? })
     }
 
-    pub fn trust(&self) -> &crate::Trust {
-        &self.options.trust
-    }
-
-    pub async fn is_promoted(&self) -> Result<bool> {
-        self.archive.is_promoted(ROOT, &self.known.site).await
+    pub fn is_promoted(&self) -> bool {
+        self.archive_owner.as_ref().is_some_and(|it| it.seen_from(&self.known.site) == Site::This)
     }
 
     /// Brings the `named` collections up to date, or with no names all that the archive has or that follow it.
@@ -82,10 +95,13 @@ impl<'a> SecondSite<'a> {
                 self.archive.folders().await?.into_iter().chain(self.known.followers.keys().cloned()),
             );
         }
+        // Until a new collection has a follower, a pattern would answer without it.
+        let mut names = Vec::from_iter(names);
+        names.sort_by_key(|name| self.known.followers.contains_key(name));
         let follow = |name: String| async move {
             let is_expected = !named.is_empty() || self.known.followers.contains_key(&name);
             let outcome = match is_expected || self.archive.has_backup(&name).await.unwrap_or(true) {
-                true => self.follow_one(&name).await,
+                true => async { self.follow_one(self.archive.reader(&name).await?).await }.await,
                 false => Ok((Followed::Unchanged, None)),
             };
             (name, outcome)
@@ -98,72 +114,111 @@ impl<'a> SecondSite<'a> {
         self.follow_renewals(renewed).await
     }
 
-    async fn follow_renewals(&self, seals: Vec<Seal>) -> Result<()> {
+    pub(crate) async fn follow_renewals(&self, seals: Vec<Seal>) -> Result<()> {
+        let names_changed_at = seals.iter().filter_map(|seal| seal.names_changed_at).max();
         let further =
             Vec::from_iter(seals.into_iter().map(|seal| (seal.collection, seal.chain, seal.through)));
         if !further.is_empty() {
-            let request = FollowersRequest { archive: self.archive.address()?, further };
+            let request = FollowersRequest { archive: self.archive.address()?, further, names_changed_at };
             ask_cluster::<Followers>(self.nodes, ["restore", "followers"], &request).await?;
         }
         Ok(())
     }
 
+    /// Whether this site is to take the record. Its ending has been checked.
+    pub(crate) async fn is_to_take(&self, reader: &Reader, ending: Option<&Ending>) -> Result<bool> {
+        let signer = ending.map_or(&reader.seal().signer, |it| &it.signer);
+        let is_follower = self.known.followers.contains_key(&reader.seal().collection);
+        let local = Local {
+            tenure: if is_follower { Tenure::Follower } else { Tenure::None },
+            newest: if self.known.own_keys.contains(signer) { Knowledge::Signed } else { Knowledge::Unseen },
+            ..Local::default()
+        };
+        let standing = Standing { ending: ending.cloned(), owner: reader.owner().await? };
+        let record = standing.seen_from(&self.known.site, self.archive_owner.as_ref());
+        Ok(decide(&record, &local, Intent::Follow, false) == Verdict::Take)
+    }
+
     /// With the outcome comes the seal, if that is all that is new.
-    async fn follow_one(&self, name: &str) -> Result<(Followed, Option<Seal>)> {
-        let follower = self.known.followers.get(name);
-        let reader = self.archive.reader(name).await?;
-        let seal = reader.seal();
-        // This site has written the backup, so it has promoted the collection.
-        if self.known.own_keys.contains(&seal.signer) {
-            return Ok((Followed::Unchanged, None));
-        }
-        if let Some(ending) = reader.ending().await? {
-            return Ok((self.follow_ending(&reader, ending, follower).await?, None));
-        }
-        match follower {
-            Some(it) if it.has(seal) && !it.is_closed => {
-                Ok((Followed::Unchanged, (seal.through > it.through).then(|| seal.clone())))
-            }
-            _ => Ok((self.take(reader, follower).await?, None)),
-        }
-    }
-
-    async fn take(&self, mut reader: Reader, follower: Option<&Follower>) -> Result<Followed> {
-        let mut follower = follower;
+    pub(crate) async fn follow_one(&self, mut reader: Reader) -> Result<(Followed, Option<Seal>)> {
+        let name = reader.seal().collection.clone();
+        let mut known = self.known.followers.get(&name).cloned();
         loop {
-            let attempt = async {
-                reader.require_identity().await?;
-                let keys = key_check(&reader, &self.options).await?;
-                self.begin(&reader, reader.seal().through, follower.take()).await?;
-                fill(self.nodes, &reader, keys, self.options.progress.clone()).await
+            let error = match self.follow_record(&reader, known.as_ref()).await {
+                Err(error) => error,
+                followed => return followed,
             };
-            match attempt.await {
-                Err(error) => reader = reader.successor(error).await?,
-                Ok(_) => return Ok(Followed::Took(reader.seal().clone().into())),
-            }
+            reader = reader.successor(error).await?;
+            known = followers_of(self.nodes, self.archive).await?.followers.remove(&name);
         }
     }
 
-    /// Makes this backup the follower's goal. One that is closed begins anew, since a purge may have changed its old files.
-    /// The archive tells of the first site up to `through`.
-    async fn begin(
+    async fn follow_record(
         &self,
         reader: &Reader,
-        through: Snapshot,
+        follower: Option<&Follower>,
+    ) -> Result<(Followed, Option<Seal>)> {
+        let (seal, ending) = (reader.seal(), reader.ending().await?);
+        let state = state_of(ending.as_ref());
+        if let Some(other) = self.known.others.get(&seal.collection).filter(|_| state == State::Dropped) {
+            bail!("this archive says that it was dropped, but it follows {other}");
+        }
+        if follower.is_some_and(|it| it.has(seal, ending.as_ref())) {
+            let is_renewed = follower.is_some_and(|it| !it.is_closed && seal.through > it.through);
+            return Ok((Followed::Unchanged, is_renewed.then(|| seal.clone())));
+        }
+        if !self.is_to_take(reader, ending.as_ref()).await? {
+            return Ok((Followed::Unchanged, None));
+        }
+        let closure = ending.as_ref().and_then(|it| it.closure.as_ref());
+        let is_older = closure.zip(follower).is_some_and(|(closure, it)| closure.through < it.through);
+        ensure!(!is_older, "the archive's record of its closing is older than what this site has");
+        let followed = match (&ending, follower) {
+            (Some(ending), Some(follower)) if state != State::Closed => {
+                self.drop_follower(reader, ending, follower).await?
+            }
+            (Some(_), None) if state != State::Closed => Followed::Unchanged,
+            _ => self.take(reader, ending.as_ref(), follower).await?,
+        };
+        Ok((followed, None))
+    }
+
+    async fn take(
+        &self,
+        reader: &Reader,
+        ending: Option<&Ending>,
+        follower: Option<&Follower>,
+    ) -> Result<Followed> {
+        let (nodes, options) = (self.nodes, &self.options);
+        let taking = Taking { nodes, reader, ending, stays_closed: ending.is_some(), options };
+        self.require_trust(reader, ending).await?;
+        if ending.is_some() && follower.is_some_and(|it| !it.is_closed) {
+            reader.read_back(&options.progress).await?;
+        }
+        taking.run(self.begin(&taking, follower)).await?;
+        Ok(if ending.is_some() { Followed::Closed } else { Followed::Took(reader.seal().clone().into()) })
+    }
+
+    /// Anybody can sign a seal that names their own key, and an ending for it.
+    pub(crate) async fn require_trust(&self, reader: &Reader, ending: Option<&Ending>) -> Result<()> {
+        self.options.trust.require(self.nodes, reader).await?;
+        let Some(ending) = ending else { return Ok(()) };
+        self.options.trust.require_of_ending(self.nodes, ending, reader.seal()).await
+    }
+
+    /// Makes the backup the follower's goal.
+    pub(crate) async fn begin(
+        &self,
+        taking: &Taking<'_>,
         follower: Option<&Follower>,
     ) -> Result<CollectionBody> {
-        let name = &reader.seal().collection;
-        self.options.trust.require(self.nodes, reader).await?;
-        reader.require_files().await?;
-        let begin = beginning(reader, &self.options).await?.into();
+        let (reader, seal) = (taking.reader, taking.reader.seal());
+        let (name, begin) = (&seal.collection, taking.beginning().await?.into());
         match follower {
-            Some(it) if it.is_closed => {
-                ensure!(
-                    it.is_before(reader.seal()) && it.through <= through,
-                    "the archive has an earlier backup of {name}, or another history"
-                );
-                take_step(self.nodes, name, &Step::Drop).await?;
-            }
+            Some(it) if it.is_closed => ensure!(
+                it.is_before(seal) && (taking.stays_closed || it.through <= seal.through),
+                "the archive has an earlier backup of {name}, or another history"
+            ),
             Some(_) => {
                 let reached = plan(self.nodes, name, self.archive).await?.intake()?.reached;
                 let checked = reader.writes_after(reached).try_for_each(|_| async { Ok(()) }).await;
@@ -176,112 +231,50 @@ impl<'a> SecondSite<'a> {
         take_step(self.nodes, name, &Step::Follow { begin, archive: self.archive.address()? }).await
     }
 
-    async fn follow_ending(
-        &self,
-        reader: &Reader,
-        ending: Ending,
-        follower: Option<&Follower>,
-    ) -> Result<Followed> {
-        let (seal, trust) = (reader.seal(), &self.options.trust);
-        let name = &seal.collection;
-        let is_older =
-            ending.closure.as_ref().zip(follower).is_some_and(|(closure, it)| closure.through < it.through);
-        ensure!(!is_older, "the archive's record of its closing is older than what this site has");
-        let Some(closure) = ending.closure.as_ref().filter(|it| it.elsewhere.is_none()) else {
-            let Some(follower) = follower else { return Ok(Followed::Unchanged) };
-            // Anybody can sign a seal that names their own key, and an ending for it.
-            trust.require(self.nodes, reader).await?;
-            trust.require_of_ending(self.nodes, &ending, seal).await?;
-            ensure!(
-                follower.is_before(seal),
-                "the archive's record is of an earlier backup, or of another history"
-            );
-            take_step(self.nodes, name, &Step::Drop).await?;
-            return Ok(ending
-                .closure
-                .and_then(|it| it.elsewhere)
-                .map_or(Followed::Dropped, Followed::Elsewhere));
+    /// Nothing is taken from the backup, whose seal may be from before a rotation. So an ending by a key in use is enough.
+    async fn drop_follower(&self, reader: &Reader, ending: &Ending, follower: &Follower) -> Result<Followed> {
+        if !self.options.trust.is_in_use(self.nodes, &ending.signer, &ending.signature).await? {
+            self.require_trust(reader, Some(ending)).await?;
+        }
+        ensure!(
+            follower.is_before(reader.seal()),
+            "the archive's record is of an earlier backup, or of another history"
+        );
+        take_step(self.nodes, &ending.collection, &Step::Drop).await?;
+        Ok(ending.elsewhere().map_or(Followed::Dropped, |other| Followed::Elsewhere(other.to_owned())))
+    }
+
+    /// Takes the archive's keys and grants. Returns them if that has changed anything.
+    pub async fn follow_access(&self, last: &mut FollowedAccess) -> Result<Option<AccessTaken>> {
+        let record = self.archive.access().await?;
+        let has_news = record.content != last.record.content;
+        // The cluster must know how new its copy is, to refuse any from in between.
+        if !has_news && last.waiting.is_empty() && record.through <= last.record.through {
+            return Ok(None);
+        }
+        let is_behind = !has_news && last.waiting.is_empty() || self.is_behind().await?;
+        let request = TakeAccess { record: record.clone(), purpose: AccessPurpose::Follow, is_behind };
+        let taken = access::take(self.nodes, request, &self.options.trust).await?;
+        let waiting = taken.as_ref().map(|it| it.left_out.waiting.clone()).unwrap_or_default();
+        let has_changed = has_news || waiting != last.waiting;
+        *last = FollowedAccess { record, waiting };
+        Ok(taken.filter(|_| has_changed))
+    }
+
+    /// Whether some follower may serve less than its newest record has. Ask after reading the keys and grants.
+    pub(crate) async fn is_behind(&self) -> Result<bool> {
+        let lacks = |(name, follower): (String, Follower)| async move {
+            let has = async {
+                let reader = self.archive.reader(&name).await?;
+                anyhow::Ok(
+                    follower.is_before(reader.seal()) && follower.last_write == reader.seal().last_write,
+                )
+            };
+            !has.await.unwrap_or(false)
         };
-        let has_backup = follower.is_some_and(|it| it.has(seal));
-        if has_backup && follower.is_some_and(|it| it.is_closed && it.through == closure.through) {
-            return Ok(Followed::Unchanged);
-        }
-        trust.require(self.nodes, reader).await?;
-        trust.require_of_ending(self.nodes, &ending, seal).await?;
-        if follower.is_some_and(|it| !it.is_closed) {
-            reader.read_back(&self.options.progress).await?;
-        }
-        if !has_backup {
-            self.begin(reader, closure.through, follower).await?;
-        }
-        let (seal, archive) = (seal.clone().into(), self.archive.address()?);
-        take_step(self.nodes, name, &Step::Close { seal, archive, ending: Some(ending.into()) }).await?;
-        Ok(Followed::Closed)
+        let open =
+            followers_of(self.nodes, self.archive).await?.followers.into_iter().filter(|it| !it.1.is_closed);
+        let mut looks = stream::iter(Vec::from_iter(open)).map(lacks).buffer_unordered(READS_AT_ONCE);
+        Ok(looks.by_ref().any(std::future::ready).await)
     }
-
-    /// Keeps every other site from adding to the archive, and has the commands that follow it here stop.
-    pub async fn claim_archive(&self) -> Result<()> {
-        self.archive.record_promotion(ROOT, &self.known.site).await
-    }
-
-    /// The archive's collections that this cluster doesn't have, since they are newer than its last look.
-    pub async fn not_yet_followed(&self) -> Result<Vec<String>> {
-        let own = repeat(self.nodes, |node| async move { node.collections().await }).await?;
-        let (own, mut names) =
-            (BTreeSet::from_iter(own.into_iter().map(|it| it.name)), self.archive.folders().await?);
-        names.retain(|name| !own.contains(name) && !self.known.followers.contains_key(name));
-        let (mut new, _) = self.archive.contents_of(names).await?;
-        for name in std::mem::take(&mut new) {
-            let reader = self.archive.reader(&name).await?;
-            let has_gone = reader.ending().await?.is_some_and(|ending| !is_closed_here(&ending));
-            new.extend((!has_gone && !self.known.own_keys.contains(&reader.seal().signer)).then_some(name));
-        }
-        Ok(new)
-    }
-
-    /// Takes a collection's newest backup, and replaces that with one of this site, which the first site can't continue.
-    /// Returns `None` if that leaves no follower.
-    pub async fn take_over(&self, name: &str, options: &BackupOptions) -> Result<Option<TakenOver>> {
-        let mut outcome = self.try_to_take_over(name, options).await;
-        for tries in 1..PROMOTION_TRIES {
-            if outcome.is_ok() {
-                break;
-            }
-            tokio::time::sleep(tries * PAUSE_AFTER_A_TRY).await;
-            let archive = self.archive.afresh();
-            let site = SecondSite::new(self.nodes, &archive, self.options.clone()).await?;
-            outcome = site.try_to_take_over(name, options).await;
-        }
-        outcome
-    }
-
-    async fn try_to_take_over(&self, name: &str, options: &BackupOptions) -> Result<Option<TakenOver>> {
-        let before = self.archive.reader(name).await?;
-        if self.known.own_keys.contains(&before.seal().signer) {
-            return Ok(Some(TakenOver::default()));
-        }
-        let (followed, renewed) = self.follow_one(name).await?;
-        self.follow_renewals(Vec::from_iter(renewed)).await?;
-        let known_until = Some(match followed {
-            Followed::Dropped | Followed::Elsewhere(_) => return Ok(None),
-            Followed::Took(seal) => seal.sealed_at,
-            Followed::Unchanged | Followed::Closed => before.seal().sealed_at.clone(),
-        });
-        // If a backup of the first site ends before this has stopped it, the one below fails.
-        self.archive.record_promotion(name, &self.known.site).await?;
-        if describe(self.nodes, name).await?.state == CollectionState::Closed {
-            return Ok(Some(TakenOver { known_until, own_seal: None }));
-        }
-        let own_seal = Some(backup(self.nodes, name, self.archive, options.clone()).await?.seal);
-        Ok(Some(TakenOver { known_until, own_seal }))
-    }
-}
-
-fn is_closed_here(ending: &Ending) -> bool {
-    ending.closure.as_ref().is_some_and(|closure| closure.elsewhere.is_none())
-}
-
-/// Lets a follower take writes. This leaves its archive alone.
-pub async fn promote(nodes: &Failover, name: &str) -> Result<CollectionBody> {
-    take_step(nodes, name, &Step::Promote).await
 }

@@ -5,7 +5,7 @@
 //! the reasoning.
 
 use std::io::{BufRead, BufReader, Write as _};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use tideline_api::{ArchivedKey, IdempotencyKeys, Seal};
@@ -15,6 +15,14 @@ use tideline_model::{Digest, Snapshot, Write};
 use crate::block::ChainHead;
 use crate::merge::CheckedWrite;
 use crate::plan::repeat;
+
+/// By then all of a backup's idempotency keys have ended.
+const KEYS_END_AFTER: Duration = Duration::from_secs(26 * 60 * 60);
+
+/// Whether the keys of the backup with this seal have all ended.
+pub fn have_ended(seal: &Seal) -> bool {
+    !humantime::parse_rfc3339(&seal.sealed_at).is_ok_and(|at| SystemTime::now() < at + KEYS_END_AFTER)
+}
 
 /// Returns the file of the sealed collection's keys, or `None` if it has none.
 pub async fn fetch(nodes: &Failover, seal: &Seal) -> Result<Option<Vec<u8>>> {
@@ -80,7 +88,8 @@ impl KeyCheck {
         Ok(Self { first, ..check })
     }
 
-    /// Leaves out the keys of the writes up to this one, which the collection has. The next write must follow it.
+    /// Leaves out the keys of the writes before this one, which the collection has. The next write must follow it. Keys with
+    /// this very number stay, since a later request that wrote nothing has that too.
     pub fn skip_through(&mut self, head: ChainHead) {
         self.after = head.number;
         self.writes = vec![SeenWrite { head, ..SeenWrite::default() }];
@@ -142,7 +151,7 @@ impl KeyCheck {
     fn pages(&self) -> Result<impl Iterator<Item = Result<IdempotencyKeys>>> {
         Ok(BufReader::new(zstd::Decoder::new(&self.file[..])?).lines().map(|line| {
             let mut page: IdempotencyKeys = serde_json::from_str(&line?)?;
-            page.keys.retain(|key| key.ends_at > self.now && key.number > self.after);
+            page.keys.retain(|key| key.ends_at > self.now && key.number >= self.after);
             if !self.is_signed {
                 page.keys.iter_mut().for_each(|key| key.chain = None);
             }

@@ -5,23 +5,18 @@
 //! still whole, and only covers fewer snapshots.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use tideline_client::Failover;
-use tideline_model::ErrorCode;
 
 use crate::backup::{BackupOptions, BackupSummary};
-use crate::manifest::Manifest;
+use crate::keys;
 use crate::names::{RENEWALS, kind_of};
 use crate::plan::ask_cluster;
 use crate::reader::Reader;
 use crate::store::{Archive, READS_AT_ONCE, ROOT};
 use crate::wire::{RenewRequest, Renewed, StoredSeal};
-
-/// By then all of a backup's idempotency keys have ended, and the next one leaves them out.
-const KEYS_END_AFTER: Duration = Duration::from_secs(26 * 60 * 60);
 
 /// Renews the backups of those collections that need no more than that, and returns them. It fails if another site has
 /// been promoted.
@@ -37,12 +32,8 @@ pub async fn renew(
     let (mut renewals, mut summaries) = (BTreeMap::new(), BTreeMap::new());
     for readers in readers.chunks(RenewRequest::MAX_SEALS) {
         let request = RenewRequest { seals: readers.iter().map(stored_seal).collect() };
-        let mut reply: Renewed = match ask_cluster(nodes, ["backup", "renew"], &request).await {
-            // The node is of an earlier release.
-            Err(failure) if failure.code() == Some(ErrorCode::NotFound) => break,
-            reply => reply?,
-        };
-        archive.require_site(ROOT, &reply.site).await?;
+        let mut reply: Renewed = ask_cluster(nodes, ["backup", "renew"], &request).await?;
+        archive.first_standing(&reply.site, false).await?;
         for reader in readers {
             let name = &reader.seal().collection;
             let Some(renewal) = reply.renewals.remove(name) else { continue };
@@ -75,12 +66,8 @@ async fn renewable(archive: &Archive, name: &str, options: &BackupOptions) -> Op
     let is_renewable = manifest.files().all(|(name, file)| files.remove(&name) == Some(file.bytes))
         && files.keys().all(|name| kind_of(name).is_none())
         && manifest.runs.iter().all(|run| !run.owes_erasure)
-        && !has_ended_keys(manifest)
+        && !(manifest.idempotency_keys.is_some() && keys::have_ended(&manifest.seal))
+        && reader.ending().await.is_ok_and(|it| it.is_none())
         && options.recipients_for(archive, Some(&reader), reader.seal()).await.ok()? == manifest.recipients;
     is_renewable.then_some(reader)
-}
-
-fn has_ended_keys(manifest: &Manifest) -> bool {
-    let sealed_at = humantime::parse_rfc3339(&manifest.seal.sealed_at);
-    manifest.idempotency_keys.is_some() && !sealed_at.is_ok_and(|at| SystemTime::now() < at + KEYS_END_AFTER)
 }

@@ -7,19 +7,22 @@ use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
-use tideline_api::{BeginRestore, Closure, CollectionState, Ending};
+use tideline_api::{CollectionState, Ending};
 use tideline_client::{CollectionBody, Failover, Failure};
-use tideline_model::ErrorCode;
+use tideline_model::{Error, ErrorCode};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::batch::Batch;
 use crate::block::ChainHead;
 use crate::keys::{KeyCheck, KeyCounts};
-use crate::plan::{ATTEMPTS, Progress, describe, plan, repeat, take_step};
-use crate::reader::{BadKeys, Reader};
+use crate::ownership::{Intent, Local, Record, Verdict, decide};
+use crate::plan::{ATTEMPTS, Progress, describe, plan, repeat};
+use crate::reader::Reader;
+use crate::standing::state_of;
 use crate::store::Archive;
+use crate::take::Taking;
 use crate::trust::Trust;
 use crate::wire::{Intake, Plan, Step};
 
@@ -37,6 +40,9 @@ pub struct RestoreOptions {
     pub replicas: Option<u32>,
     /// Leaves out the archive's idempotency keys, so that a write which is sent again takes effect again.
     pub without_idempotency_keys: bool,
+    /// Restores a collection whose last writes are elsewhere, or whose ending is damaged. Likewise for keys and grants that are
+    /// newer than the documents.
+    pub allows_outdated: bool,
     pub trust: Trust,
     pub progress: Progress,
 }
@@ -49,6 +55,13 @@ pub struct RestoreSummary {
     pub are_keys_signed: bool,
     /// Whether the nodes are configured to read the archive, and if so, why one of them didn't.
     pub by_nodes: Option<Result<(), String>>,
+}
+
+/// The fields of a [`RestoreSummary`] that come of sending the writes.
+#[derive(Default)]
+pub(crate) struct Filled {
+    keys: KeyCounts,
+    by_nodes: Option<Result<(), String>>,
 }
 
 /// The batches that are under way, oldest first.
@@ -88,42 +101,71 @@ async fn restore_from(
     options: &mut RestoreOptions,
 ) -> Result<RestoreSummary> {
     let collection = &reader.seal().collection;
-    reader.require_identity().await?;
-    let key_check = key_check(reader, options).await?;
+    let ending = match options.allows_outdated {
+        true => reader.sound_ending().await?,
+        false => {
+            reader.ending().await.context("only --allow-outdated restores it, without any later holds")?
+        }
+    };
+    if let Verdict::Refuse(_) = verdict_on(ending.as_ref(), Intent::RestoreNamed, options) {
+        let other = ending.as_ref().and_then(Ending::elsewhere).unwrap_or_default();
+        let message = format!(
+            "its last writes are only in {other}. Restore it from there, or add --allow-outdated if that is lost"
+        );
+        bail!(Failure::Refused(Error::new(ErrorCode::Conflict, message)));
+    }
     options.trust.require(nodes, reader).await?;
     // A backup that ends meanwhile has a new signature, which the list of this user's backups didn't have yet.
     options.trust.keys.push(reader.stored_seal().signer.clone());
-    reader.require_files().await?;
-    let partly =
-        || format!("{collection} is only partly restored, and stays closed until a restore finishes");
-    let (keys, by_nodes) = match begin(nodes, reader, options).await?.restoring {
-        true => fill(nodes, reader, key_check, options.progress.clone()).await.with_context(partly)?,
-        false => Default::default(),
-    };
+    let taking = Taking { nodes, reader, ending: ending.as_ref(), stays_closed: false, options };
+    let Filled { keys, by_nodes } = taking.run(begin(&taking)).await?;
     let restored = describe(nodes, collection).await?;
     ensure!(!restored.restoring, "{collection} has all the archive's writes, but not its hash chain");
-    place_holds(nodes, &restored, reader.sound_ending().await?.and_then(|ending| ending.closure)).await?;
     Ok(RestoreSummary { collection: restored, keys, are_keys_signed: reader.signs_files(), by_nodes })
 }
 
-/// Places the holds that came while the collection was closed.
-async fn place_holds(nodes: &Failover, restored: &CollectionBody, closure: Option<Closure>) -> Result<()> {
-    for (label, scope) in
-        closure.iter().flat_map(|it| &it.holds).filter(|(label, _)| !restored.holds.contains(label))
-    {
-        let place = |node: tideline_client::Client| async move {
-            match scope {
-                Some(scope) => node.hold_scope(&restored.name, label, scope.clone()).await,
-                None => node.set_hold(&restored.name, label, true).await,
-            }
-        };
-        repeat(nodes, place).await?;
-    }
-    Ok(())
+fn verdict_on(ending: Option<&Ending>, intent: Intent, options: &RestoreOptions) -> Verdict {
+    let record = Record { state: state_of(ending), ..Record::default() };
+    decide(&record, &Local::default(), intent, options.allows_outdated)
 }
 
-/// Tells the cluster of the holds in an ending, for a collection whose documents may come from another archive.
-pub async fn inherit_holds(nodes: &Failover, reader: &Reader, ending: &Ending) -> Result<()> {
+/// Does what a restore of the whole archive does with a collection that has ended. It leaves out one that is dropped or closed
+/// elsewhere, and restores a closed one as closed. Returns the ending, unless the collection is to be [restored](restore) whole.
+pub async fn restore_ending(
+    nodes: &Failover,
+    name: &str,
+    archive: &Archive,
+    options: &RestoreOptions,
+) -> Result<Option<Ending>> {
+    let reader = &archive.reader(name).await?;
+    let (seal, Some(ending)) = (reader.seal(), reader.ending().await?) else { return Ok(None) };
+    options.trust.require_of_ending(nodes, &ending, seal).await?;
+    inherit_holds(nodes, reader, &ending).await?;
+    if verdict_on(Some(&ending), Intent::RestoreAll, options) == Verdict::Leave {
+        return Ok(Some(ending));
+    }
+    let taking = Taking { nodes, reader, ending: Some(&ending), stays_closed: true, options };
+    match describe(nodes, name).await {
+        Ok(found)
+            if found.snapshot == seal.created
+                && (found.restoring || found.state == CollectionState::Closing) => {}
+        Ok(found) if found.state == CollectionState::Closed && found.snapshot == seal.last_write => {
+            if found.follows.is_none() {
+                taking.take_holds(false).await?;
+            }
+            return Ok(Some(ending));
+        }
+        Ok(_) => return Ok(None),
+        Err(error) if error.downcast_ref().and_then(Failure::code) == Some(ErrorCode::NotFound) => {}
+        Err(error) => return Err(error),
+    }
+    options.trust.require(nodes, reader).await?;
+    taking.run(begin(&taking)).await?;
+    Ok(Some(ending))
+}
+
+/// Tells the cluster of the holds in an ending, since the collection's documents may come from another archive.
+async fn inherit_holds(nodes: &Failover, reader: &Reader, ending: &Ending) -> Result<()> {
     if ending.closure.as_ref().is_none_or(|it| it.holds.is_empty()) {
         return Ok(());
     }
@@ -136,75 +178,25 @@ pub async fn inherit_holds(nodes: &Failover, reader: &Reader, ending: &Ending) -
     Ok(())
 }
 
-/// Gives the cluster a collection that is closed into the archive, with none of its documents. Returns `false` if the
-/// cluster has that collection with some.
-pub async fn restore_as_closed(
-    nodes: &Failover,
-    reader: &Reader,
-    ending: Ending,
-    options: &RestoreOptions,
-) -> Result<bool> {
-    let seal = reader.seal();
-    let name = &seal.collection;
-    match describe(nodes, name).await {
-        Ok(found)
-            if found.snapshot == seal.created
-                && (found.restoring || found.state == CollectionState::Closing) => {}
-        Ok(found) => return Ok(found.state == CollectionState::Closed && found.snapshot == seal.last_write),
-        Err(error) if error.downcast_ref().and_then(Failure::code) == Some(ErrorCode::NotFound) => {}
-        Err(error) => return Err(error),
-    }
-    options.trust.require(nodes, reader).await?;
-    reader.require_files().await?;
-    if !begin(nodes, reader, options).await?.restoring {
-        take_step(nodes, name, &Step::BeginClosing).await?;
-    }
-    let (seal, archive, closure) = (seal.clone().into(), reader.archive.address()?, ending.closure.clone());
-    let closed = take_step(nodes, name, &Step::Close { seal, archive, ending: Some(ending.into()) }).await?;
-    place_holds(nodes, &closed, closure).await.map(|()| true)
-}
-
-/// Sends the archive's writes that a collection still awaits. Returns what became of the keys, and [`RestoreSummary::by_nodes`].
+/// Sends the archive's writes that a collection still awaits, and their keys.
 pub(crate) async fn fill(
     nodes: &Failover,
     reader: &Reader,
     key_check: Option<KeyCheck>,
     progress: Progress,
-) -> Result<(KeyCounts, Option<Result<(), String>>)> {
+) -> Result<Filled> {
     let plan = plan(nodes, &reader.seal().collection, &reader.archive).await?;
     let mut pipeline = Pipeline::new(nodes.clone(), reader.clone(), plan, progress);
     let keys = pipeline.send_all(key_check).await?;
-    Ok((keys, (pipeline.plan.nodes > 0).then(|| pipeline.failure_of_nodes.map_or(Ok(()), Err))))
+    Ok(Filled {
+        keys,
+        by_nodes: (pipeline.plan.nodes > 0).then(|| pipeline.failure_of_nodes.map_or(Ok(()), Err)),
+    })
 }
 
-pub(crate) async fn key_check(reader: &Reader, options: &RestoreOptions) -> Result<Option<KeyCheck>> {
-    if options.without_idempotency_keys {
-        return Ok(None);
-    }
-    let file = reader.idempotency_keys().await;
-    let check = file.and_then(|file| file.map(|file| KeyCheck::new(file, reader.signs_files())).transpose());
-    check.context(BadKeys).context("only --without-idempotency-keys restores this archive")
-}
-
-pub(crate) async fn beginning(reader: &Reader, options: &RestoreOptions) -> Result<BeginRestore> {
-    let mut seal = reader.seal().clone();
-    if let Some(file) = reader.scope_chains().await? {
-        seal.scope_chains = Some(String::from_utf8(file)?);
-    }
-    Ok(BeginRestore { seal, shards: options.shards, replicas: options.replicas })
-}
-
-async fn begin(nodes: &Failover, reader: &Reader, options: &RestoreOptions) -> Result<CollectionBody> {
-    let begin = &beginning(reader, options).await?;
-    let failure = match repeat(nodes, |node| async move { node.begin_restore(begin).await }).await {
-        Err(failure) if failure.code() == Some(ErrorCode::InvalidRequest) && reader.signs_files() => failure,
-        outcome => return Ok(outcome?),
-    };
-    match nodes.ask_each(|node| async move { node.cluster().await }).await {
-        Ok(cluster) if cluster.version < 5 => Err(failure)
-            .context("a node of 0.6.0 or earlier can't restore so new an archive: finish the upgrade first"),
-        _ => Err(failure.into()),
-    }
+async fn begin(taking: &Taking<'_>) -> Result<CollectionBody> {
+    let begin = &taking.beginning().await?;
+    Ok(repeat(taking.nodes, |node| async move { node.begin_restore(begin).await }).await?)
 }
 
 impl Pipeline {

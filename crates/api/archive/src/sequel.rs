@@ -10,18 +10,12 @@ use crate::copier::Copier;
 use crate::reader::Reader;
 use crate::wire::Stretch;
 
-/// Fails unless the sealed collection has the archive's hash chain at the archive's last write, and all else that the
-/// archive records.
+/// Fails unless the sealed collection has the archive's hash chain at the archive's last write, and its signing keys
+/// and attributes.
 pub async fn require_sequel(old: &Reader, seal: &Seal, copier: &Copier<'_>) -> Result<()> {
     let (location, collection) = (old.location(), &seal.collection);
     let refusal =
         format!("{location} holds another history of {collection} than the cluster, and was left as it was");
-    ensure!(
-        !old.is_kept_from(&copier.plan.site).await?,
-        "another cluster has closed {collection} into {location}, which is its only copy and was left as it was. Back up into \
-         a new archive, or delete {} if that cluster is gone for good",
-        old.ending_path()
-    );
     let is_later = old.seal().through <= seal.through;
     ensure!(old.seal().created == seal.created && is_later, refusal);
     if let Some(record) = record_missing_from(seal, old) {
@@ -32,11 +26,6 @@ pub async fn require_sequel(old: &Reader, seal: &Seal, copier: &Copier<'_>) -> R
         !copier.plan.given_up.iter().any(|&(first, last)| (first..=last).contains(&old.seal().through)),
         "{refusal}: it was sealed in a stretch that a forced recovery has given up. Back up into a new one"
     );
-    if let Some(label) = hold_lost_by_a_restore(old.seal(), seal) {
-        bail!(
-            "{refusal}: only the archive has the legal hold {label}. Place that again, or back up into a new one"
-        );
-    }
     // The new seal vouches for the old files without reading them.
     ensure!(
         seal.signers.contains(&old.seal().signer),
@@ -86,14 +75,4 @@ fn record_missing_from(seal: &Seal, old: &Reader) -> Option<String> {
     let is_in_use = |end: &KeyEndBody| end.retired_at.is_none() && end.in_use_through > Snapshot(0);
     let (key, _) = retired.find(|(key, _)| ends.get(*key).is_some_and(is_in_use))?;
     Some(format!("the retirement of the signing key {key}"))
-}
-
-/// A hold that the collection lacks has been released, unless it was restored from a backup older than the archive's.
-fn hold_lost_by_a_restore<'a>(old: &'a Seal, seal: &Seal) -> Option<&'a String> {
-    let is_kept = |label: &String| {
-        let scope = seal.hold_scopes.get(label);
-        seal.holds.contains(label) && (scope.is_none() || scope == old.hold_scopes.get(label))
-    };
-    let is_ahead = seal.lost.iter().any(|&(first, last)| (first..=last).contains(&old.through));
-    old.holds.iter().find(|label| is_ahead && !is_kept(label))
 }

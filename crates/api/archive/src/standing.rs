@@ -1,24 +1,247 @@
-//! What a record says besides its backup.
+//! What a record says besides its backup, and who owns a whole archive. This gathers the facts for the module `ownership`, and
+//! puts its refusals into words.
 
-use anyhow::Result;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize};
 use tideline_api::Ending;
+use tideline_client::Failover;
+use tideline_model::{ErrorCode, Snapshot};
 
+use crate::from_version_7;
+use crate::ownership::{Intent, Local, Record, Refusal, Site, State, Verdict, decide};
+use crate::plan::{ask, repeat, site_of};
 use crate::reader::Reader;
+use crate::series::Overtaken;
+use crate::store::{Archive, ROOT};
+use crate::wire::{EndingRequest, StandingReply, StandingRequest};
+
+/// The series of the whole archive's owners. Release 0.9.0 also kept a collection's owner in a file of this name.
+const PROMOTED: &str = ".promoted";
+/// How often a command reads a record again, because another has added one meanwhile.
+pub(crate) const MOST_TRIES: usize = 8;
+pub(crate) const TAKE_OVER: &str = "run `tideline backup --take-over` if that cluster is gone for good";
 
 /// What has become of a collection's backup.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Standing {
     pub ending: Option<Ending>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<Owner>,
+}
+
+/// The site that has been promoted, or has taken over. It only makes others refuse, so it needs no signature.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    pub site: String,
+    pub promoted_at: String,
+    /// What the site had dropped by this position of its log were only outdated copies.
+    #[serde(default)]
+    pub after: Snapshot,
+}
+
+impl Owner {
+    pub fn new(site: &str, after: Snapshot) -> Self {
+        let promoted_at = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+        Self { site: site.to_owned(), promoted_at, after }
+    }
+
+    pub fn seen_from(&self, site: &str) -> Site {
+        if self.site == site { Site::This } else { Site::Other }
+    }
+
+    pub fn refusal(&self, archive: &Archive) -> anyhow::Error {
+        anyhow!(
+            "another site was promoted at {}, and only that one may add to {}. Back up into a new archive, or {TAKE_OVER}",
+            self.promoted_at,
+            archive.location
+        )
+    }
+}
+
+pub(crate) fn state_of(ending: Option<&Ending>) -> State {
+    match ending.map(|it| it.closure.as_ref().map(|closure| &closure.elsewhere)) {
+        None => State::Open,
+        Some(None) => State::Dropped,
+        Some(Some(None)) => State::Closed,
+        Some(Some(Some(_))) => State::Elsewhere,
+    }
+}
+
+impl Standing {
+    pub fn seen_from(&self, site: &str, archive_owner: Option<&Owner>) -> Record {
+        let closure = self.ending.as_ref().and_then(|it| it.closure.as_ref());
+        Record {
+            state: state_of(self.ending.as_ref()),
+            owner: self.owner.as_ref().map(|it| it.seen_from(site)),
+            archive_owner: archive_owner.map(|it| it.seen_from(site)),
+            closed_by: closure.map(|it| if it.site == site { Site::This } else { Site::Other }),
+            ..Record::default()
+        }
+    }
+}
+
+impl Archive {
+    pub(crate) async fn owner(&self) -> Result<Option<Owner>> {
+        let newest = self.newest(ROOT, PROMOTED).await?;
+        let owner = newest.bytes.as_ref().map(|json| serde_json::from_slice(json)).transpose();
+        owner.with_context(|| newest.file_name(PROMOTED))
+    }
+
+    /// Keeps every other site from adding to the archive, unless this one does so already.
+    pub(crate) async fn pass_to(&self, owner: Owner) -> Result<()> {
+        let newest = self.newest(ROOT, PROMOTED).await?;
+        let known = newest.bytes.as_ref().and_then(|json| serde_json::from_slice::<Owner>(json).ok());
+        let known = known.filter(|it| it.site == owner.site);
+        if known.is_none() || !newest.is_settled() {
+            self.append(ROOT, PROMOTED, &newest, serde_json::to_vec_pretty(&known.unwrap_or(owner))?).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the standing for a collection's first backup, unless the site may not add one.
+    pub(crate) async fn first_standing(&self, site: &str, takes_over: bool) -> Result<Standing> {
+        let (standing, owner) = (Standing::default(), self.owner().await?);
+        let record = standing.seen_from(site, owner.as_ref());
+        match (decide(&record, &Local::default(), Intent::BackUp, takes_over), owner) {
+            (Verdict::TakeOver, _) => Ok(Standing { owner: Some(Owner::new(site, Snapshot(0))), ..standing }),
+            (Verdict::Refuse(_), Some(owner)) => Err(owner.refusal(self)),
+            _ => Ok(standing),
+        }
+    }
+}
+
+/// Takes the whole archive from another site that has been promoted, if there is one.
+pub async fn take_archive_over(nodes: &Failover, archive: &Archive) -> Result<()> {
+    if archive.owner().await?.is_some() {
+        archive.pass_to(Owner::new(&site_of(nodes).await?, Snapshot(0))).await?;
+    }
+    Ok(())
+}
+
+/// Says that a drop has not been recorded. That is no failure, since the other cluster may well be using the collection.
+#[derive(Debug)]
+pub struct Yielded;
+
+impl std::fmt::Display for Yielded {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "not recorded as dropped, since another cluster has backed it up later. To record that, {TAKE_OVER}"
+        )
+    }
+}
+
+/// What a command that would add a record knows besides that.
+#[derive(Clone, Copy)]
+pub(crate) struct Wish {
+    pub intent: Intent,
+    /// See [`Record::is_home`].
+    pub is_home: bool,
+    pub takes_over: bool,
 }
 
 impl Reader {
-    /// Releases up to 0.9.0 kept it in files beside the manifest.
+    /// A damaged ending counts as none.
     pub(crate) async fn standing(&self) -> Result<Standing> {
-        match self.record.number {
-            0 => Ok(Standing { ending: self.sound_ending().await? }),
-            _ => Ok(Standing::clone(&self.standing)),
+        Ok(Standing { ending: self.sound_ending().await?, owner: self.owner().await? })
+    }
+
+    /// Release 0.9.0 kept it in a file beside the manifest.
+    pub(crate) async fn owner(&self) -> Result<Option<Owner>> {
+        if self.record.number > 0 {
+            return Ok(self.standing.owner.clone());
         }
+        let json = self.archive.get(&self.seal().collection, PROMOTED).await?;
+        json.map(|json| serde_json::from_slice(&json)).transpose().with_context(|| self.path(PROMOTED))
+    }
+
+    pub(crate) fn ending_request(&self) -> EndingRequest {
+        EndingRequest { seal: self.stored_seal().clone(), through: self.seal().through }
+    }
+
+    /// Returns the standing for this record's successor, which has no ending yet. There is none if the record can stay, and
+    /// this fails if it must.
+    pub(crate) async fn next_standing(&self, nodes: &Failover, wish: Wish) -> Result<Option<Standing>> {
+        let (standing, archive_owner) = (self.standing().await?, self.archive.owner().await?);
+        let request = &StandingRequest { backup: self.ending_request(), ending: standing.ending.clone() };
+        let reply = repeat(nodes, |node| ask(node, &self.seal().collection, "standing", request)).await;
+        let StandingReply { site, local, dropped_at } = match reply {
+            Err(failure) if failure.code() == Some(ErrorCode::NotFound) => {
+                from_version_7::standing(nodes, self, standing.ending.as_ref(), wish.intent).await?
+            }
+            reply => serde_json::from_slice(&reply?)?,
+        };
+        let owner = standing.owner.as_ref().or(archive_owner.as_ref());
+        let record = Record {
+            is_home: wish.is_home,
+            outdates_the_drop: owner.is_some_and(|it| it.site == site && dropped_at <= Some(it.after)),
+            ..standing.seen_from(&site, archive_owner.as_ref())
+        };
+        let owner = match decide(&record, &local, wish.intent, wish.takes_over) {
+            Verdict::Write => standing.owner,
+            Verdict::TakeOver => Some(Owner::new(&site, Snapshot(0))),
+            Verdict::Take | Verdict::Leave => return Ok(None),
+            Verdict::Yield => bail!(Yielded),
+            Verdict::Refuse(refusal) => return Err(self.refusal(refusal, owner, standing.ending.as_ref())),
+        };
+        Ok(Some(Standing { ending: None, owner }))
+    }
+
+    fn refusal(&self, refusal: Refusal, owner: Option<&Owner>, ending: Option<&Ending>) -> anyhow::Error {
+        let (location, name, last_write) = (self.location(), &self.seal().collection, self.seal().last_write);
+        let or_else = format!("Back up into a new archive, or {TAKE_OVER}");
+        match refusal {
+            Refusal::Promoted => owner.expect("only an owner is promoted").refusal(&self.archive),
+            Refusal::Drill => {
+                anyhow!(
+                    "{name} was promoted without its archive, so {location} is still the first site's. {or_else}"
+                )
+            }
+            Refusal::OnlyCopy => anyhow!(
+                "another cluster has closed {name} into {location}, which is its only copy and was left as it was. {or_else}"
+            ),
+            Refusal::Outdated => anyhow!(
+                "{location} says that the last writes of {name} are in {}, and this cluster has not restored that. {or_else}",
+                ending.and_then(Ending::elsewhere).unwrap_or_default()
+            ),
+            Refusal::LostDrop => anyhow!(
+                "{location} says that {name} was dropped, which this cluster's log has lost, and was left as it was. Drop it \
+                 again, or keep it with `tideline backup {name} --take-over`"
+            ),
+            Refusal::Hold(label) => anyhow!(
+                "{location} was left as it was: only the archive has the legal hold {label}. Place that again, or back up \
+                 into a new one"
+            ),
+            Refusal::Ahead => anyhow!(
+                "{location} holds another history of {name} than the cluster, up to write {last_write}, and was left as it \
+                 was. Keep it, since it may restore more"
+            ),
+            Refusal::Behind => anyhow!(
+                "it was closed into this archive, which has only its writes up to {last_write}, or another collection"
+            ),
+        }
+    }
+}
+
+impl Archive {
+    /// Names the site as the owner of a collection's newest backup, which fails any other site's backup that is under way.
+    pub(crate) async fn pass_collection_to(&self, name: &str, site: &str) -> Result<Reader> {
+        for _ in 0..MOST_TRIES {
+            let reader = self.reader(name).await?;
+            let standing = reader.standing().await?;
+            let passed = match standing.owner.as_ref().is_some_and(|it| it.site == site) {
+                true => reader.settled().await,
+                false => {
+                    reader.succeed(Standing { owner: Some(Owner::new(site, Snapshot(0))), ..standing }).await
+                }
+            };
+            if !passed.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
+                return passed;
+            }
+        }
+        bail!(Overtaken)
     }
 }

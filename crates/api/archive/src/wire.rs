@@ -7,13 +7,14 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tideline_api::{BeginRestore, Ending, Renewal, Seal};
+use tideline_api::{AccessRecord, BeginRestore, Ending, Renewal, Seal};
 use tideline_model::{DocId, NodeId, Snapshot, Version};
 
 use crate::binary::{Input, Output};
 use crate::block::ChainHead;
 use crate::encryption::Recipients;
 use crate::manifest::Run;
+pub use crate::ownership::{Knowledge, Local, Tenure, Writes};
 use crate::partition::Partition;
 
 /// A node stops writing a run if the command hasn't asked after it for so long.
@@ -124,10 +125,18 @@ pub enum Step {
     Close {
         seal: Box<Seal>,
         archive: String,
-        /// The record by which another cluster has closed it.
+        /// The record by which another cluster has closed it. Only release 0.9.0 sends it here, while a second site is
+        /// being upgraded.
         ending: Option<Box<Ending>>,
     },
-    /// Tells of the holds in another cluster's record of a closing. The collection need not exist, so the reply is `null`.
+    /// Gives the collection the holds in the record by which the backup that it has begun to take was closed.
+    TakeHolds {
+        seal: Box<Seal>,
+        ending: Box<Ending>,
+        /// Whether the seal's holds stay too, since the ending's key may have been stolen.
+        only_adds: bool,
+    },
+    /// Tells of the holds of a collection that is closed into another archive. It need not exist, so the reply is `null`.
     InheritHolds {
         seal: Box<Seal>,
         ending: Box<Ending>,
@@ -142,7 +151,11 @@ pub enum Step {
         begin: Box<BeginRestore>,
         archive: String,
     },
+    /// Begins to fill a closed follower.
+    OpenFollower,
     Promote,
+    /// Promotes a follower, and leaves its backup to the first site.
+    PromoteForDrill,
     /// Drops a follower.
     Drop,
 }
@@ -154,6 +167,76 @@ pub struct EndingRequest {
     /// The seal in the manifest, and how far that has been renewed.
     pub seal: Seal,
     pub through: Snapshot,
+}
+
+/// Asks what the cluster's log has of a record's collection. The reply is a [`StandingReply`].
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StandingRequest {
+    pub backup: EndingRequest,
+    pub ending: Option<Ending>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StandingReply {
+    pub site: String,
+    pub local: Local,
+    /// The position of the last drop of a collection with this name.
+    pub dropped_at: Option<Snapshot>,
+}
+
+/// What a cluster's log has of other clusters' keys and grants, and of its own past.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct AccessStanding {
+    pub site: String,
+    pub position: Snapshot,
+    /// The first and last of each range of positions that a forced recovery has given up.
+    pub given_up: Vec<(Snapshot, Snapshot)>,
+    /// The snapshot of the newest copy that it has taken from each site.
+    pub copied_through: BTreeMap<String, Snapshot>,
+    /// Those of the sites that it has taken them from as a follower.
+    pub followed: BTreeSet<String>,
+    /// Whether one of its collections was promoted with its archive, and whether one was without.
+    pub has_promoted: bool,
+    pub has_drill: bool,
+    pub has_served_before_version_8: bool,
+}
+
+/// Asks for a signed copy of the keys and grants.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AccessRequest {
+    /// Every backup in the archive has the cluster's writes up to this snapshot.
+    pub backed_up: Snapshot,
+}
+
+/// Gives the cluster a copy of another's keys and grants. The reply is an `Option<AccessReply>`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TakeAccess {
+    pub record: AccessRecord,
+    pub purpose: AccessPurpose,
+    /// Whether some follower has yet to take its newest backup.
+    pub is_behind: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AccessPurpose {
+    Restore,
+    /// Also makes the keys and grants that are newer than the documents beside them.
+    RestoreOutdated,
+    Follow,
+    /// The reply is `None` unless the cluster has an earlier copy, or one of its keys.
+    Promote,
+}
+
+/// The names of what the cluster has left out.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct AccessReply {
+    /// It has given these names to other keys, which stay as they are.
+    pub taken: Vec<String>,
+    /// These keys and groups have filters or scopes, and are newer than the documents that the cluster has.
+    pub waiting: Vec<String>,
 }
 
 /// Asks for a renewal of each of these seals that a new one would repeat.
@@ -189,6 +272,9 @@ pub struct FollowersRequest {
     pub archive: String,
     /// The followers whose seals have been renewed, each with its hash chain and its newest snapshot.
     pub further: Vec<(String, String, Snapshot)>,
+    /// The highest [`Seal::names_changed_at`] of those seals.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub names_changed_at: Option<Snapshot>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -199,9 +285,14 @@ pub struct Followers {
     /// The keys that are in use by the followers' backups, and that none of those says are retired.
     pub followed_keys: BTreeSet<String>,
     pub followers: BTreeMap<String, Follower>,
+    /// The location that each other follower follows. That may be another spelling of this one.
+    #[serde(default)]
+    pub others: BTreeMap<String, String>,
+    #[serde(default)]
+    pub position: Snapshot,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Follower {
     /// The [`Seal::gist`] of its backup, unless it has only a part of one.
     pub gist: Option<String>,
@@ -214,8 +305,13 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub(crate) fn has(&self, seal: &Seal) -> bool {
-        self.gist == Some(seal.gist().to_string())
+    /// Whether it has taken this backup whole, and this ending.
+    pub(crate) fn has(&self, seal: &Seal, ending: Option<&Ending>) -> bool {
+        let has_ending = |it: &Ending| {
+            let closure = it.closure.as_ref().filter(|closure| closure.elsewhere.is_none());
+            self.is_closed && closure.is_some_and(|closure| closure.through == self.through)
+        };
+        self.gist == Some(seal.gist().to_string()) && ending.map_or(!self.is_closed, has_ending)
     }
 
     pub(crate) fn is_before(&self, seal: &Seal) -> bool {

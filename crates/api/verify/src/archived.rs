@@ -128,11 +128,15 @@ impl CheckedArchive<'_> {
         receipt: &Receipt,
         trusted: Option<&SignerList>,
     ) -> Result<Result<KeyTrust, String>> {
-        ensure!(
-            self.seal.signers.contains(&receipt.signer),
-            "the archive does not know the receipt's key, which may be newer"
-        );
         let (snapshot, through) = (receipt.snapshot, self.seal.through);
+        // No archive names the keys of a second site that follows it. That site's list has both its own and the archive's.
+        let is_of_a_follower =
+            snapshot <= through && trusted.is_some_and(|list| list.is_of_a_taker(&receipt.signer, self.seal));
+        ensure!(
+            self.seal.signers.contains(&receipt.signer) || is_of_a_follower,
+            "the archive does not know the receipt's key, which may be newer, or a second site's. For one of those, give that \
+             site's list of signers"
+        );
         let is_same = self.past().mask.recognises(&receipt.chain, self.chains[&snapshot]);
         ensure!(
             is_same || snapshot <= through,

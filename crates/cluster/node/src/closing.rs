@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tideline_model::{Change, Dated, Digest, Error, ErrorCode, Result, Snapshot, Version, Write};
 use tideline_state::{
-    Backup, ChainLink, ClusterState, Collection, CollectionSpec, Command, DatedHolds, LifeStep, Origin, Stage,
+    Backup, ChainLink, ClusterState, Collection, CollectionSpec, Command, DatedHolds, LifeStep, Origin,
+    Promotion, Stage,
 };
 
 use crate::Node;
@@ -34,14 +35,13 @@ impl Node {
     pub async fn take_step(&self, name: impl Into<Dated<&str>>, step: LifeStep) -> Result<Arc<Collection>> {
         let name = name.into();
         let before = self.state_to_change(name).await?;
-        self.log.require_version(Version::V7, "closing and following").await?;
         self.commit_planned(|cluster_state| {
             let found = in_time(cluster_state, name)?;
             Ok(Command::Life { collection: found.id, seen: cluster_state.position(), step: step.clone() })
         })
         .await?;
         let now = self.log.cluster_state().any_collection(name.0).cloned().unwrap_or(before);
-        if step == LifeStep::Open {
+        if matches!(step, LifeStep::Open | LifeStep::OpenFollower) {
             // An opening that is resumed may have all its batches already, and the last one unnoted.
             self.replication.writer.note_restored(now.id).await?;
         }
@@ -50,7 +50,6 @@ impl Node {
 
     /// See [`Command::InheritHolds`].
     pub async fn inherit_holds(&self, name: &str, holds: DatedHolds) -> Result<()> {
-        self.log.require_version(Version::V7, "the holds of a closed collection").await?;
         self.commit(Command::InheritHolds(name.to_owned(), holds)).await.map(drop)
     }
 
@@ -79,11 +78,13 @@ impl Node {
     ) -> Result<Arc<Collection>> {
         let Dated(spec, sent) = spec.into();
         spec.schema.check()?;
-        self.log.require_version(Version::V7, "a second site").await?;
         let cluster_state = self.log.read_index().await?;
         require_undropped(&cluster_state, Dated(&spec.name, sent))?;
         let existing = cluster_state.any_collection(&spec.name).ok();
         existing.map_or(Ok(()), |it| it.require_following_to(&backup.origin))?;
+        if existing.is_some_and(|it| it.life.stage != Stage::Open) {
+            self.log.require_version(Version::V8, "a newer backup for a closed follower").await?;
+        }
         self.skip_apart_from(&backup.origin).await?;
         let (name, seen) = (spec.name.clone(), cluster_state.position());
         let follow = |spec| Command::Follow { spec, seen, archive: archive.clone(), backup: backup.clone() };
@@ -93,19 +94,23 @@ impl Node {
             }
             None => _ = self.commit_creation(spec, follow).await?,
         }
-        let follower = self.log.cluster_state().collection(&name)?.clone();
-        self.replication.writer.note_restored(follower.id).await?;
+        let follower = self.log.cluster_state().any_collection(&name)?.clone();
+        if follower.life.stage != Stage::Closed {
+            self.replication.writer.note_restored(follower.id).await?;
+        }
         Ok(follower)
     }
 
     /// Lets a follower take writes. Of a backup that it is taking, it keeps the writes that have arrived.
-    pub async fn promote(&self, name: impl Into<Dated<&str>>) -> Result<Arc<Collection>> {
+    pub async fn promote(&self, name: impl Into<Dated<&str>>, how: Promotion) -> Result<Arc<Collection>> {
         let (name, cluster_state) = (name.into(), self.log.read_index().await?);
         let follower = in_time(&cluster_state, name)?;
         if follower.has_part_of_a_backup() {
             self.cut_short(name, follower, cluster_state.position()).await?;
         }
-        self.take_step(name, LifeStep::Promote).await
+        // A second site must be able to take over even in the middle of its upgrade.
+        let is_drill = how == Promotion::Drill && cluster_state.version() >= Version::V8;
+        self.take_step(name, if is_drill { LifeStep::PromoteForDrill } else { LifeStep::Promote }).await
     }
 
     /// The archive has no content of a purged document, even in the writes before its purge. So a purge that has not arrived
@@ -132,7 +137,11 @@ impl Node {
     }
 
     /// Lets followers answer at later snapshots, up to which their first site has had no write after these hash chains.
-    pub async fn follow_further(&self, news: &[(String, Digest, Snapshot)]) -> Result<()> {
+    pub async fn follow_further(
+        &self,
+        news: &[(String, Digest, Snapshot)],
+        names_changed_at: Option<Snapshot>,
+    ) -> Result<()> {
         let cluster_state = self.log.read_index().await?;
         let found = news.iter().filter_map(|(name, chain, through)| {
             let follower = cluster_state.collection(name).ok().filter(|it| it.life.follows.is_some())?;
@@ -143,6 +152,10 @@ impl Node {
         let origin = newest.origin.as_deref().expect("a follower has an origin");
         self.skip_apart_from(&Origin { through, ..origin.clone() }).await?;
         let news = found.into_iter().map(|(follower, chain, through)| (follower.id, chain, through));
-        self.commit(Command::FollowFurther(news.collect())).await.map(drop)
+        let command = match names_changed_at.filter(|_| cluster_state.version() >= Version::V8) {
+            Some(changed_at) => Command::FollowFurtherAfter(news.collect(), changed_at),
+            None => Command::FollowFurther(news.collect()),
+        };
+        self.commit(command).await.map(drop)
     }
 }

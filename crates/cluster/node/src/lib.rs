@@ -23,6 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use access_copies::{AccessLeftOut, AccessTaking};
 use async_trait::async_trait;
 use bytes::Bytes;
 use late::{

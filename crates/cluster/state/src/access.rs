@@ -11,8 +11,7 @@ use tideline_model::{AttributeKind, Digest, Error, ErrorCode, Grant, GroupGrant,
 
 use crate::credentials::GroupRecord;
 use crate::{
-    AccessCopy, AccessStep, ApiKey, ClusterState, ConfiguredKey, KeysAndGrants, Outcome, Refusal, Succession,
-    SuccessionStep,
+    ApiKey, ClusterState, ConfiguredKey, KeysAndGrants, Outcome, Refusal, Succession, SuccessionStep,
 };
 
 /// The number of keys is limited because every node holds them all. Revoked keys count too, although only
@@ -74,52 +73,6 @@ impl ClusterState {
     /// Whether a grant of the group has been revoked or replaced.
     pub fn has_earlier_grant(&self, group: &str) -> bool {
         self.api_keys.groups.get(group).is_some_and(|it| it.is_renewed || it.grant.is_none())
-    }
-
-    /// The snapshot of the newest copy of that site's keys and grants that has been taken.
-    pub fn access_copied_through(&self, site: &str) -> Option<Snapshot> {
-        self.api_keys.copied_through.get(site).copied()
-    }
-
-    /// Whoever takes a copy revokes only what the cluster has by then, so no step of an older one may come afterwards.
-    pub(crate) fn copy_access(
-        &mut self,
-        at: Snapshot,
-        site: &str,
-        through: Snapshot,
-        step: &AccessStep,
-    ) -> Outcome {
-        let taken = self.access_copied_through(site);
-        match step {
-            _ if taken > Some(through) => {
-                let message = "this cluster has taken later ones than the archive's, and keeps those";
-                Err(Error::new(ErrorCode::Conflict, message).into())
-            }
-            AccessStep::Begin if taken == Some(through) => Ok(self.position),
-            AccessStep::Begin => {
-                Arc::make_mut(&mut self.api_keys).copied_through.insert(site.to_owned(), through);
-                Ok(at)
-            }
-            AccessStep::CreateKey(key) => self.create_api_key(at, key),
-            AccessStep::SetGrant { group, grant, seen } => self.set_grant(at, group, grant, *seen),
-        }
-    }
-
-    pub fn access_copy(&self, site: String) -> AccessCopy {
-        let groups =
-            self.api_keys.groups.iter().map(|(group, record)| (group.to_string(), record.grant.clone()));
-        AccessCopy {
-            site,
-            keys: self.api_keys().cloned().collect(),
-            revoked: self
-                .api_keys
-                .names
-                .values()
-                .copied()
-                .filter(|&hash| self.api_key(hash).is_none())
-                .collect(),
-            groups: groups.collect(),
-        }
     }
 
     pub fn keys_and_grants(&self) -> KeysAndGrants {
@@ -198,20 +151,33 @@ impl ClusterState {
         Ok(at)
     }
 
-    pub(crate) fn create_api_key(&mut self, at: Snapshot, key: &Arc<ApiKey>) -> Outcome {
+    /// Whether the name has been given to this very key, even if that has been revoked since.
+    pub fn has_named(&self, name: &str, hash: Digest) -> bool {
+        self.api_keys.names.get(name) == Some(&hash)
+    }
+
+    pub(crate) fn reserve_name(&mut self, at: Snapshot, name: &str, hash: Digest) -> Outcome {
         let conflict = |message: String| Err(Error::new(ErrorCode::Conflict, message).into());
-        match self.api_keys.names.get(&*key.name) {
-            Some(&hash) if hash == key.hash => return Ok(self.position),
-            Some(_) => return conflict(format!("there is or was a key named {}", key.name)),
+        match self.api_keys.names.get(name) {
+            Some(&known) if known == hash => return Ok(self.position),
+            Some(_) => return conflict(format!("there is or was a key named {name}")),
             None if self.api_keys.names.len() >= MAX_KEYS => {
                 return conflict(format!("a cluster can make only {MAX_KEYS} keys"));
             }
             None => {}
         }
-        let keys = Arc::make_mut(&mut self.api_keys);
-        keys.names.insert(key.name.as_str().into(), key.hash);
-        keys.valid.insert(key.hash, key.clone());
+        Arc::make_mut(&mut self.api_keys).names.insert(name.into(), hash);
         Ok(at)
+    }
+
+    pub(crate) fn create_api_key(&mut self, at: Snapshot, key: &Arc<ApiKey>) -> Outcome {
+        let effective = self.reserve_name(at, &key.name, key.hash)?;
+        if effective == at {
+            let keys = Arc::make_mut(&mut self.api_keys);
+            keys.valid.insert(key.hash, key.clone());
+            keys.made_at.extend((self.version >= Version::V8).then_some((key.hash, at)));
+        }
+        Ok(effective)
     }
 
     pub(crate) fn revoke_api_key(&mut self, at: Snapshot, name: &str) -> Outcome {
@@ -220,7 +186,9 @@ impl ClusterState {
         if self.api_key(hash).is_none() {
             return Ok(self.position);
         }
-        Arc::make_mut(&mut self.api_keys).valid.remove(&hash);
+        let keys = Arc::make_mut(&mut self.api_keys);
+        keys.valid.remove(&hash);
+        keys.made_at.remove(&hash);
         Ok(at)
     }
 }

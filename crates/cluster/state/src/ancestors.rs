@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::iter::once;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Snapshot, Version};
 use tideline_signature::PublicKey;
 
@@ -15,7 +16,8 @@ use crate::collection::{Namesakes, PurgedIds};
 use crate::idempotency::{TICKS_IN_GENERATION, TICKS_KEPT};
 use crate::origin::is_among;
 use crate::{
-    Ancestor, ClusterState, Collection, Commit, IdHashes, IdempotencyHash, Origin, Outcome, SnapshotRange,
+    Ancestor, ClusterState, Collection, Commit, IdHashes, IdempotencyHash, Origin, Outcome, Promotion,
+    SnapshotRange,
 };
 
 /// A key outlasts this many restores within its day.
@@ -25,6 +27,14 @@ const PURGED_IDS: usize = 1 << 18;
 const PURGES: usize = 4096;
 /// So many archives can each have a repeat of their own.
 const REPEATS: usize = 16;
+
+/// What a restored collection had taken from its archive, before it was dropped.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DroppedRestore {
+    pub origin: Arc<Origin>,
+    /// See [`ClusterState::holds_known_through`].
+    pub holds_through: Snapshot,
+}
 
 impl ClusterState {
     /// The snapshots that must be refused, because they may have shown writes which the collection lacks.
@@ -79,7 +89,10 @@ impl ClusterState {
         id: CollectionId,
         salts: &[CollectionId],
     ) -> Outcome {
-        if self.collection_by_id(id)?.awaited_end().is_none() {
+        let collection = self.collection_by_id(id)?;
+        // A follower's newer backup may have other keys and no other write.
+        let is_follower = self.version >= Version::V8 && collection.life.follows.is_some();
+        if collection.awaited_end().is_none() && !is_follower {
             return Ok(self.position);
         }
         let end = self.ticks + TICKS_KEPT + TICKS_IN_GENERATION;
@@ -110,20 +123,14 @@ impl ClusterState {
         self.dropped.keys()
     }
 
-    /// Whether this cluster has dropped the collection of a backup, and doesn't have it again. The backup must be its own, or
-    /// the very one that it restored: any other is of a cluster that may still have the collection.
-    pub fn has_dropped_since_backup(
-        &self,
-        name: &str,
-        made: Snapshot,
-        (through, chain): (Snapshot, Digest),
-        sealed_by: &PublicKey,
-    ) -> bool {
-        let is_own = self.signers.contains_key(sealed_by) && self.dropped_at(name) > Some(through);
-        let restored = self.namesakes.get(name).and_then(|it| it.restored_from.get(&made));
-        let is_back =
-            self.any_collection(name).is_ok_and(|it| it.created() == made && self.honours(it, sealed_by));
-        (is_own || restored == Some(&(through, chain))) && !is_back
+    /// For the dropped collection of this name that was first created at `created`. A follower's or a drill's drop leaves none.
+    pub fn dropped_restore(&self, name: &str, created: Snapshot) -> Option<&DroppedRestore> {
+        self.namesakes.get(name)?.restores.get(&created)
+    }
+
+    /// Version 7 kept only the newest snapshot and the hash chain of that one's backup.
+    pub fn dropped_restore_of_version_7(&self, name: &str, created: Snapshot) -> Option<(Snapshot, Digest)> {
+        self.namesakes.get(name)?.restored_from.get(&created).copied()
     }
 
     /// A purge of this cluster that the collection's archive lacked, and that has not been repeated since its restore.
@@ -208,19 +215,25 @@ impl ClusterState {
         }
         let (created, ticks, version) = (collection.created(), self.ticks, self.version);
         let is_recent = |ancestor: &Ancestor| ticks < ancestor.keys_end_at_tick;
+        // The drop of such a copy says nothing of the collection.
+        let is_first_sites =
+            collection.life.follows.is_some() || collection.life.promotion == Some(Promotion::Drill);
+        let holds_through = self.holds_known_through(collection);
         let namesakes = self.namesakes_of(collection);
         if version >= Version::V6 && collection.last_purge() > Snapshot(0) {
             namesakes.purges_mut(collection);
             let last_purge = namesakes.last_purges.entry(created).or_default();
             *last_purge = collection.last_purge().max(*last_purge);
         }
-        if let Some(origin) = &collection.origin
-            && version >= Version::V7
-            && !collection.is_restoring
-        {
-            namesakes.restored_from.insert(created, (origin.through, origin.chain));
+        match collection.origin.clone().filter(|_| !collection.is_restoring) {
+            Some(origin) if version >= Version::V8 && !is_first_sites => {
+                namesakes.restores.insert(created, DroppedRestore { origin, holds_through });
+            }
+            Some(origin) if version == Version::V7 => {
+                namesakes.restored_from.insert(created, (origin.through, origin.chain));
+            }
+            _ => {}
         }
-        namesakes.followed_through = collection.followed_through().filter(|_| version >= Version::V8);
         namesakes.first_created = namesakes.first_created.min(created);
         namesakes.recent.retain(|(dropped, _)| is_recent(dropped));
         let dropped = Ancestor { id: collection.id, through: at, keys_end_at_tick: ticks + TICKS_KEPT };
@@ -238,7 +251,7 @@ impl ClusterState {
         if self.version < Version::V4 {
             return;
         }
-        let name = &*self.collections[&id].name;
+        let name = &*self.collections.get(&id).unwrap_or_else(|| &self.closed[&id]).name;
         let namesakes = self.namesakes.get(name);
         let unknown = if self.dropped.contains_key(name) { Snapshot(0) } else { origin.created };
         let first_created = namesakes.map_or(unknown, |it| it.first_created);

@@ -15,8 +15,8 @@ use tideline_model::{CollectionId, Digest, Error, ErrorCode, Snapshot};
 use crate::idempotency::{TICKS_IN_GENERATION, TICKS_KEPT};
 use crate::placement::Placer;
 use crate::{
-    Ancestor, ChainLink, ClusterState, Collection, DatedHolds, LifeStep, NodeState, Outcome, Refusal,
-    ShardState, Stage,
+    Ancestor, ChainLink, ClusterState, Collection, DatedHolds, LifeStep, NodeState, Outcome, Promotion,
+    Refusal, ShardState, Stage,
 };
 
 impl Collection {
@@ -152,12 +152,21 @@ impl ClusterState {
                 Ok(at)
             }
             (LifeStep::Open, Stage::Closing) => Ok(self.set_stage(at, id, Stage::Open)),
-            (LifeStep::Open, Stage::Closed) => self.begin_opening(at, collection),
+            (LifeStep::Open, Stage::Closed) => {
+                collection.require_own()?;
+                self.begin_opening(at, collection)
+            }
+            (LifeStep::OpenFollower, Stage::Closed) if collection.life.follows.is_some() => {
+                self.begin_opening(at, collection)
+            }
+            (LifeStep::OpenFollower, _) => Ok(self.position),
+            (LifeStep::TakeHolds(dated), _) => Ok(self.take_holds(at, id, dated)),
             (LifeStep::BeginClosing | LifeStep::Open, _) => {
                 Ok(collection.require_own().map(|()| self.position)?)
             }
             (&LifeStep::CutShort { reached, end }, _) => self.cut_short(at, &collection, reached, end),
-            (LifeStep::Promote, _) => self.promote(at, &collection),
+            (LifeStep::Promote, _) => self.promote(at, &collection, Promotion::WithArchive),
+            (LifeStep::PromoteForDrill, _) => self.promote(at, &collection, Promotion::Drill),
             (LifeStep::DropFollower, _) => self.drop_follower(at, collection),
         }
     }
@@ -196,7 +205,6 @@ impl ClusterState {
     /// A cluster that has shrunk meanwhile gives each shard as many replicas as it can. A drain takes none away, as it takes
     /// none from a collection that stayed open.
     fn begin_opening(&mut self, at: Snapshot, closed: Arc<Collection>) -> Outcome {
-        closed.require_own()?;
         let replicas = closed.replicas.min(self.count_nodes(NodeState::may_hold_replicas));
         if replicas == 0 {
             return Err(Error::new(ErrorCode::NoQuorum, "no node may hold replicas").into());

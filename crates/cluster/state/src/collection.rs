@@ -212,4 +212,7 @@ pub(crate) struct Namesakes {
     /// snapshot of their creation.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) restored_from: BTreeMap<Snapshot, (Snapshot, Digest)>,
+    /// From version 8 on, this takes the place of that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) restores: BTreeMap<Snapshot, crate::DroppedRestore>,
 }

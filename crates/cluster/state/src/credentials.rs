@@ -1,6 +1,6 @@
 //! What the cluster state records about API keys and about the keys that sign receipts. It holds no secret.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -39,10 +39,22 @@ pub(crate) struct ApiKeys {
     /// The snapshot of the newest [`AccessCopy`] that has been taken from each site.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub copied_through: BTreeMap<String, Snapshot>,
+    /// The sites whose copies it takes as a follower. This and the fields below are set from version 8 on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub followed_sites: BTreeSet<String>,
+    /// For each group, a digest of the last change that has been taken from another cluster.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub copied_grants: BTreeMap<Arc<str>, Digest>,
+    /// When each valid key was made.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub made_at: BTreeMap<Digest, Snapshot>,
+    /// When the cluster took version 8, unless it was founded with that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgraded_at: Option<Snapshot>,
 }
 
 /// What another cluster needs to let the same clients in. Archives store it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AccessCopy {
     /// Stands for the cluster that it is of.
     pub site: String,
@@ -50,6 +62,18 @@ pub struct AccessCopy {
     /// The hashes of the revoked keys.
     pub revoked: Vec<Digest>,
     pub groups: Vec<(String, Option<Arc<Grant>>)>,
+    /// The names of the revoked keys, in the same order. A copy of release 0.9.0 lacks this and the fields below.
+    #[serde(default)]
+    pub revoked_names: Vec<String>,
+    /// When each group's grant was last set or revoked.
+    #[serde(default)]
+    pub changed_at: BTreeMap<String, Snapshot>,
+    /// The keys and the groups that are newer than some backup beside this copy. That may lack the marks which their filters
+    /// were meant to heed.
+    #[serde(default)]
+    pub early_keys: BTreeSet<Digest>,
+    #[serde(default)]
+    pub early_groups: BTreeSet<String>,
 }
 
 /// What taking an [`AccessCopy`] commits. Revocations of keys are for good, so they are ordinary commands.
@@ -57,7 +81,28 @@ pub struct AccessCopy {
 pub enum AccessStep {
     Begin,
     CreateKey(Arc<ApiKey>),
-    SetGrant { group: String, grant: Option<Arc<Grant>>, seen: Snapshot },
+    SetGrant {
+        group: String,
+        grant: Option<Arc<Grant>>,
+        seen: Snapshot,
+    },
+    /// Sets a grant once for each change in the other cluster, which `stamp` stands for. Later changes in this one therefore
+    /// stay. It needs version 8, as those below do.
+    TakeGrant {
+        group: String,
+        grant: Option<Arc<Grant>>,
+        stamp: Digest,
+    },
+    /// Keeps a revoked key's name from being used again.
+    ReserveName(String, Digest),
+    /// Says whether the cluster takes this site's copies as a follower.
+    NoteFollowed(bool),
+}
+
+impl AccessStep {
+    pub fn is_of_version_8(&self) -> bool {
+        matches!(self, Self::TakeGrant { .. } | Self::ReserveName(..) | Self::NoteFollowed(_))
+    }
 }
 
 /// The keys and the groups' grants of one cluster state.

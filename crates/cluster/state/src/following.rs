@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Digest, Error, ErrorCode, Snapshot};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, Snapshot, Version};
 
-use crate::{Backup, ChainLink, ClusterState, Collection, CollectionSpec, Origin, Outcome};
+use crate::{Backup, ChainLink, ClusterState, Collection, CollectionSpec, Origin, Outcome, Promotion, Stage};
 
 impl Collection {
     /// Fails with `read_only` if the collection is a follower.
@@ -20,6 +20,11 @@ impl Collection {
     /// The newest snapshot that a follower has. Any other collection has all of its cluster's.
     pub fn followed_through(&self) -> Option<Snapshot> {
         self.life.follows.as_ref().and(self.origin.as_ref()).map(|origin| origin.through)
+    }
+
+    /// Whether the backup that a follower is taking names the key.
+    pub fn awaits_signer(&self, key: &tideline_signature::PublicKey) -> bool {
+        self.life.next.as_ref().is_some_and(|next| next.origin.signers.contains(key))
     }
 
     /// Whether some writes of a newer backup have arrived, but not all.
@@ -100,7 +105,11 @@ impl ClusterState {
         let id = match self.any_collection(&spec.name) {
             Ok(existing) => {
                 existing.require_following_to(origin)?;
-                let id = self.collection_by_id(existing.id)?.id;
+                let id = if self.version >= Version::V8 {
+                    existing.id
+                } else {
+                    self.collection_by_id(existing.id)?.id
+                };
                 self.extend_schema(spec)?;
                 self.skip_past(at, origin.through);
                 id
@@ -110,16 +119,27 @@ impl ClusterState {
                 CollectionId(self.begin_restore(at, spec, seen, origin, None, order)?.0)
             }
         };
+        let has_version_8 = self.version >= Version::V8;
         let collection = self.collection_mut(id);
         collection.life.follows = Some(archive.clone());
-        collection.replace_holds(at, &origin.holds_with_scopes());
+        if !has_version_8 || origin.through >= collection.life.holds_through {
+            collection.replace_holds(at, &origin.holds_with_scopes());
+        }
+        let stage = collection.life.stage;
         if collection.is_restoring {
+            self.adopt_backup(at, id, backup.clone());
+        } else if has_version_8 && stage != Stage::Open {
+            // It answers nothing, so it needs no earlier backup. A purge may have changed that one's files, too.
+            (collection.last_write, collection.chain) = (origin.last_write, origin.chain);
+            collection.life.closed_into = Some(archive.clone());
             self.adopt_backup(at, id, backup.clone());
         } else {
             (collection.life.reached, collection.life.next) =
                 (Some(collection.reached()), Some(Arc::new(backup.clone())));
         }
-        self.end_intake_if_whole(at, id);
+        if stage != Stage::Closed {
+            self.end_intake_if_whole(at, id);
+        }
         Ok(at)
     }
 
@@ -186,7 +206,7 @@ impl ClusterState {
     }
 
     /// A backup of which no write has arrived is given up, since it may be damaged.
-    pub(crate) fn promote(&mut self, at: Snapshot, collection: &Collection) -> Outcome {
+    pub(crate) fn promote(&mut self, at: Snapshot, collection: &Collection, how: Promotion) -> Outcome {
         if collection.life.follows.is_none() {
             return Ok(self.position);
         }
@@ -198,8 +218,17 @@ impl ClusterState {
         if collection.has_part_of_a_backup() {
             return Err(still_arriving(collection).into());
         }
-        let life = &mut self.collection_mut(collection.id).life;
-        (life.follows, life.followed, life.next, life.reached) = (None, None, None, None);
+        let version = self.version;
+        let Collection { life, scope_chains, schema, .. } = self.collection_mut(collection.id);
+        (life.follows, life.followed) = (None, None);
+        life.reached.take_if(|_| life.stage != Stage::Opening || version < Version::V8);
+        life.promotion = (version >= Version::V8).then_some(how);
+        // The backup that is given up has brought its attributes already.
+        if life.next.take().is_some() && version >= Version::V8 {
+            scope_chains
+                .iter_mut()
+                .for_each(|chains| Arc::make_mut(chains).add_attributes(at, schema, version));
+        }
         Ok(self.set_stage(at, collection.id, collection.life.stage))
     }
 

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Value, Version};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, Snapshot, Value, Version};
 
 use crate::{ClusterState, Collection, DatedHolds, Holds, Origin, Outcome, Refusal, Stage};
 
@@ -44,6 +44,28 @@ impl Collection {
         self.hold_scopes = Arc::new(scopes.collect());
     }
 
+    /// Releases no hold. One whose label the others have for something else comes to cover the whole collection.
+    pub(crate) fn add_holds(&mut self, at: Snapshot, others: &Holds) {
+        let (holds, scopes) = (Arc::make_mut(&mut self.holds), Arc::make_mut(&mut self.hold_scopes));
+        for (label, scope) in others {
+            if !holds.contains_key(label) {
+                holds.insert(label.clone(), at);
+                scopes.extend(scope.clone().map(|scope| (label.clone(), scope)));
+            } else if scopes.get(label) != scope.as_ref() {
+                scopes.remove(label);
+            }
+        }
+    }
+
+    /// A hold among the others that forbids something which this collection's hold of that label doesn't.
+    pub fn missing_hold<'a>(&self, others: &'a Holds) -> Option<&'a String> {
+        let is_covered = |label: &String, scope: &Option<Value>| {
+            self.holds.contains_key(label)
+                && self.hold_scopes.get(label).is_none_or(|it| Some(it) == scope.as_ref())
+        };
+        others.iter().find(|(label, scope)| !is_covered(label, scope)).map(|(label, _)| label)
+    }
+
     /// An open collection's holds go into its next seal. A closed one gets none, so a backup must bring them to its archive.
     fn note_change_of_holds(&mut self, at: Snapshot) {
         self.life.unarchived_holds_at = (self.life.stage != Stage::Open).then_some(at);
@@ -57,7 +79,10 @@ impl Collection {
 impl ClusterState {
     /// Keeps a closed collection's newest holds, since its documents may come from another archive, before or afterwards.
     pub(crate) fn inherit_holds(&mut self, at: Snapshot, name: &str, dated: &DatedHolds) -> Snapshot {
-        let is_known = |it: &DatedHolds| (it.created, it.through) >= (dated.created, dated.through);
+        let is_known = |it: &DatedHolds| match self.version >= Version::V8 {
+            true => it.created == dated.created && it.through >= dated.through,
+            false => (it.created, it.through) >= (dated.created, dated.through),
+        };
         if self.inherited_holds.get(name).is_some_and(is_known) {
             return self.position;
         }
@@ -68,7 +93,39 @@ impl ClusterState {
         at
     }
 
-    /// Adds those holds to a restored collection, unless its own archive is newer. It releases none.
+    /// Gives a collection the holds with which its backup was closed, unless it knows later ones. A restored one loses only
+    /// those that came with its seal, and only while it has nothing of its own to protect.
+    pub(crate) fn take_holds(&mut self, at: Snapshot, id: CollectionId, dated: &DatedHolds) -> Snapshot {
+        let is_news = |it: &Collection| {
+            it.origin
+                .as_ref()
+                .is_some_and(|origin| origin.created == dated.created && origin.through <= dated.through)
+                && it.life.holds_through < dated.through
+        };
+        if !self.any_by_id(id).is_ok_and(|it| is_news(it)) {
+            return self.position;
+        }
+        let collection = self.collection_mut(id);
+        let is_bare = collection.is_restoring || collection.chain == Digest::default();
+        let (is_follower, sealed_at) =
+            (collection.life.follows.is_some(), is_bare.then(|| collection.made_at()));
+        Arc::make_mut(&mut collection.holds)
+            .retain(|_, placed_at| !is_follower && Some(*placed_at) != sealed_at);
+        Arc::make_mut(&mut collection.hold_scopes).retain(|label, _| collection.holds.contains_key(label));
+        collection.add_holds(at, &dated.holds);
+        collection.life.holds_through = dated.through;
+        self.place_inherited_holds(at, id);
+        at
+    }
+
+    /// The other cluster's newest snapshot as of which a restored collection has been given its holds.
+    pub fn holds_known_through(&self, collection: &Collection) -> Snapshot {
+        let created = collection.origin.as_ref().map(|it| it.created);
+        let inherited = self.inherited_holds.get(&*collection.name).filter(|it| Some(it.created) == created);
+        inherited.iter().map(|it| it.through).fold(collection.life.holds_through, Snapshot::max)
+    }
+
+    /// Adds the inherited holds to a restored collection, unless its own archive is newer.
     pub(crate) fn place_inherited_holds(&mut self, at: Snapshot, id: CollectionId) {
         let inherited = self.inherited_holds.clone();
         let Ok(found) = self.any_by_id(id) else { return };
@@ -78,8 +135,11 @@ impl ClusterState {
                 && found.known_through() < it.through
         };
         let Some(dated) = inherited.get(&*found.name).filter(is_newer) else { return };
+        if self.version >= Version::V8 {
+            return self.collection_mut(id).add_holds(at, &dated.holds);
+        }
+        // Old logs must replay as they ran: a hold that it has under such a label stays as it is.
         for (label, scope) in &dated.holds {
-            // A hold that it has under this label stays as it is.
             _ = self.place_hold(at, id, label, scope.as_ref());
         }
     }

@@ -133,7 +133,9 @@ impl IdempotencyTable {
             Command::RestoreKeys { collection, keys, .. } if effective == at => {
                 self.restore(state, *collection, keys)
             }
-            Command::Life { collection, step: LifeStep::Promote, .. } if effective == at => {
+            Command::Life { collection, step: LifeStep::Promote | LifeStep::PromoteForDrill, .. }
+                if effective == at =>
+            {
                 self.forget_unrestored(state, *collection)
             }
             Command::Intend(command) => self.intend(command),

@@ -13,6 +13,7 @@
 //! This crate does no IO. `docs/explanation/safety/writes.md` argues why its rules lose no write.
 
 mod access;
+mod access_copies;
 mod ancestors;
 mod closing;
 mod cluster_state;
@@ -60,6 +61,7 @@ mod uid;
 mod version;
 mod written_bounds;
 
+pub use ancestors::DroppedRestore;
 pub use cluster_state::{ClusterState, DroppedSeals, RepairPause};
 pub use collection::{Ancestor, Collection, CollectionSpec};
 pub use command::{
@@ -73,11 +75,11 @@ pub use credentials::{
 };
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
-pub use life_records::{Backup, DatedHolds, Holds, Life, LifeStep, Stage};
+pub use life_records::{Backup, DatedHolds, Holds, Life, LifeStep, Promotion, Stage};
 pub use model_sketch::ModelSketch;
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
 pub use node::{HAS_BEEN_REMOVED, Incarnation, NodeSpec, NodeState};
-pub use origin::{KeyEnd, KeyEnds, Origin, SnapshotRange};
+pub use origin::{KeyEnd, KeyEnds, Origin, SnapshotRange, is_among};
 pub use patterns::Gone;
 pub use planner::{
     Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, Workload, Workloads,

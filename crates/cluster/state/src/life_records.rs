@@ -1,5 +1,5 @@
 //! What the log and the cluster state record about closed and following collections. The modules `closing` and `following`
-//! explain them, and have their rules. All of it needs cluster version 7.
+//! explain them, and have their rules. All of it needs cluster version 7, or 8 where it says so.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,6 +40,9 @@ pub struct Life {
     pub unarchived_holds_at: Option<Snapshot>,
     /// Stands for the backup that it was last closed into.
     pub closed_backup: Option<Digest>,
+    /// How it has ceased to be a follower, from version 8 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub promotion: Option<Promotion>,
     /// The id that it had before it was first opened again.
     pub(crate) first_id: Option<CollectionId>,
     /// Its last write when it was last closed.
@@ -48,6 +51,14 @@ pub struct Life {
     pub(crate) reached: Option<ChainLink>,
     /// That newer backup.
     pub(crate) next: Option<Arc<Backup>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Promotion {
+    /// This site has taken its backup over.
+    WithArchive,
+    /// The backup is still the first site's.
+    Drill,
 }
 
 impl Life {
@@ -105,4 +116,16 @@ pub enum LifeStep {
     Promote,
     /// Drops a follower, whatever its holds, because its first site has.
     DropFollower,
+    /// Like `Promote`, for a [`Promotion::Drill`]. It needs version 8, as those below do.
+    PromoteForDrill,
+    /// Gives it the holds with which the backup that it has taken was closed.
+    TakeHolds(DatedHolds),
+    /// Begins to fill a closed follower, since its first site has opened it.
+    OpenFollower,
+}
+
+impl LifeStep {
+    pub fn is_of_version_8(&self) -> bool {
+        matches!(self, Self::PromoteForDrill | Self::TakeHolds(_) | Self::OpenFollower)
+    }
 }

@@ -55,6 +55,6 @@ pub struct KeyEnd {
 /// The first and the last of some consecutive snapshots.
 pub type SnapshotRange = (Snapshot, Snapshot);
 
-pub(crate) fn is_among(number: Snapshot, ranges: &[SnapshotRange]) -> bool {
+pub fn is_among(number: Snapshot, ranges: &[SnapshotRange]) -> bool {
     ranges.iter().any(|&(first, last)| (first..=last).contains(&number))
 }

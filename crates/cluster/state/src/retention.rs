@@ -37,20 +37,6 @@ impl Collection {
             && (begun.chain == later.chain || begun.last_write < later.last_write)
             && !later.lost.iter().any(|&(first, last)| (first..=last).contains(&begun.last_write))
     }
-
-    /// Releases no hold. One whose label the archive has for something else comes to cover the whole collection.
-    fn add_holds_of(&mut self, at: Snapshot, origin: &Origin) {
-        let (holds, scopes) = (Arc::make_mut(&mut self.holds), Arc::make_mut(&mut self.hold_scopes));
-        for label in &origin.holds {
-            let scope = origin.hold_scopes.get(label);
-            if !holds.contains_key(label) {
-                holds.insert(label.clone(), at);
-                scopes.extend(scope.map(|scope| (label.clone(), scope.clone())));
-            } else if scopes.get(label) != scope {
-                scopes.remove(label);
-            }
-        }
-    }
 }
 
 impl ClusterState {
@@ -218,7 +204,7 @@ impl ClusterState {
         self.skip_past(at, origin.through);
         self.trace_lineage(id, at, origin, None);
         let collection = self.collection_mut(id);
-        collection.add_holds_of(at, origin);
+        collection.add_holds(at, &origin.holds_with_scopes());
         collection.origin = Some(Arc::new(origin.clone()));
         collection.scope_chains = None;
         collection.mask_key = None;
@@ -227,7 +213,7 @@ impl ClusterState {
 
     /// Gives a collection the attributes of a later backup, if its other settings are the same.
     pub(crate) fn extend_schema(&mut self, spec: &CollectionSpec) -> Result<CollectionId, Error> {
-        let existing = self.collection(&spec.name)?;
+        let existing = self.any_collection(&spec.name)?;
         let (id, schema) = (existing.id, (*existing.schema).clone());
         let keeps_attributes =
             schema.attributes.iter().all(|(name, kind)| spec.schema.attributes.get(name) == Some(kind));

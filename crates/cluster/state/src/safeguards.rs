@@ -73,7 +73,12 @@ impl ClusterState {
         }
     }
 
-    /// The positions that forces have given up, but for those which a restore from a lost stretch has brought back.
+    /// The positions that forces have given up.
+    pub fn all_given_up(&self) -> impl Iterator<Item = SnapshotRange> {
+        self.given_up.values().copied()
+    }
+
+    /// The same, but for those which a restore from a lost stretch has brought back.
     pub fn given_up_for(&self, collection: &Collection) -> impl Iterator<Item = SnapshotRange> {
         let restored = collection.origin.as_ref().map(|origin| origin.through);
         let rest = move |&(first, last): &SnapshotRange| match restored {

@@ -190,7 +190,7 @@ impl Collection {
         ChainMask::new(self.secret())
     }
 
-    fn secret(&self) -> Option<MaskKey> {
+    pub(crate) fn secret(&self) -> Option<MaskKey> {
         self.scope_chains.as_ref().map(|chains| chains.keys.mask_key()).or(self.mask_key)
     }
 

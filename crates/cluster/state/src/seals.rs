@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tideline_model::scope_chain::{ChainMask, MaskKey};
 use tideline_model::{CollectionId, Snapshot, Version};
 
-use crate::{ChainLink, ClusterState, Collection, DroppedSeals, Origin, Outcome};
+use crate::{ChainLink, ClusterState, Collection, DroppedSeals, Origin, Outcome, SnapshotRange};
 
 /// Enough for seven years of hourly backups. Beyond it the oldest are forgotten.
 const MAX_SEALS: usize = 1 << 16;
@@ -77,13 +77,15 @@ impl ClusterState {
 
     /// Keeps the seals of a collection that is being dropped, if it may have had any.
     pub(crate) fn remember_seals(&mut self, at: Snapshot, collection: &Collection) {
+        let mut dropped = self.seals_of(collection, Snapshot(at.0 - 1));
         // A restored one may be a forgery that is dropped for that very reason.
-        let may_be_forged =
-            collection.origin.as_ref().is_some_and(|it| !self.continues_a_drop(collection, it));
-        if may_be_forged || collection.sealed.is_empty() && collection.upgraded_after.is_none() {
+        if let Some(origin) = collection.origin.as_ref().filter(|it| !self.continues_a_drop(collection, it)) {
+            let Some(unconfirmed) = self.unconfirmed_in(collection, origin) else { return };
+            dropped.lost.extend(unconfirmed);
+        }
+        if collection.sealed.is_empty() && collection.upgraded_after.is_none() {
             return;
         }
-        let dropped = self.seals_of(collection, Snapshot(at.0 - 1));
         let (all, mut weight) = (Arc::make_mut(&mut self.dropped_seals), 0);
         all.insert(0, dropped);
         all.retain(|it| {
@@ -94,15 +96,34 @@ impl ClusterState {
 
     /// Whether a collection was restored exactly as this cluster had dropped it, and so is no forgery.
     fn continues_a_drop(&self, collection: &Collection, origin: &Origin) -> bool {
-        let secret = collection.scope_chains.as_ref().map(|it| it.keys.mask_key()).or(collection.mask_key);
         let is_its_past = |past: &DroppedSeals| {
             (&past.name, &past.schema) == (&collection.name, &collection.schema)
                 && (past.last.number, past.last.chain) == (origin.last_write, origin.chain)
-                && past.mask_key().map(|it| it.key) == secret.map(|it| it.key)
+                && past.mask_key().map(|it| it.key) == collection.secret().map(|it| it.key)
                 && origin.through <= past.through
                 && origin.lost.iter().all(|range| past.lost.contains(range))
         };
         self.version >= Version::V7 && self.dropped_seals.iter().any(is_its_past)
+    }
+
+    /// If a collection was restored from an earlier backup of one that this cluster has dropped, its writes are no forgery.
+    /// This returns the snapshots of which only the seal, and so perhaps a thief, says that they showed no others.
+    fn unconfirmed_in(&self, collection: &Collection, origin: &Origin) -> Option<Vec<SnapshotRange>> {
+        let end = ChainLink { number: origin.last_write, chain: origin.chain };
+        let mut restored = (*collection.schema).clone();
+        restored.attributes.retain(|name, _| !collection.added_attributes.contains(name));
+        let is_its_past = |past: &&DroppedSeals| {
+            let mut schema = (*past.schema).clone();
+            schema.attributes.retain(|name, _| restored.attributes.contains_key(name));
+            (&past.name, &schema) == (&collection.name, &restored)
+                && past.sealed.contains(&end)
+                && past.mask_key().map(|it| it.key) == collection.secret().map(|it| it.key)
+                && origin.through <= past.through
+        };
+        let past = self.dropped_seals.iter().find(is_its_past).filter(|_| self.version >= Version::V8)?;
+        let after_its_writes =
+            (end.number < origin.through).then(|| (Snapshot(end.number.0 + 1), origin.through));
+        Some(past.lost.iter().copied().chain(after_its_writes).collect())
     }
 
     pub(crate) fn note_seal(&mut self, at: Snapshot, id: CollectionId, link: ChainLink) -> Outcome {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tideline_model::{Change, Digest, Document, ErrorCode, Result, Snapshot, Write};
 use tideline_node::WriteTarget;
-use tideline_state::{Backup, Origin};
+use tideline_state::{Backup, Origin, Promotion};
 use tokio::time::sleep;
 
 use super::{Finding, Side, first_origin, require};
@@ -65,7 +65,7 @@ pub async fn promote(side: &Side) -> Result<Finding> {
     send(side, 1).await?;
     side.begin_race().await;
     let promoted = loop {
-        match side.node.promote(side.name()).await {
+        match side.node.promote(side.name(), Promotion::Drill).await {
             Err(error) if error.code == ErrorCode::ShardRejoining => sleep(PAUSE).await,
             Err(error) if !error.code.is_retryable() => return Ok(Err("the promotion was refused")),
             promoted => break promoted?,

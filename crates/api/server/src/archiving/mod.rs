@@ -118,13 +118,13 @@ impl Archiving {
                 format!("it was dropped before its purge at write {purge} had reached this archive");
             return Err(Error::new(ErrorCode::Conflict, message));
         }
-        let collection = cluster_state.collection(name)?;
+        let collection = cluster_state.any_collection(name)?;
         if release.is_none() {
             return Err(Error::invalid(
                 "this command is of an earlier release than the node: use the node's own",
             ));
         }
-        let is_served = collection.life.follows.is_some() && !collection.is_restoring;
+        let is_served = collection.life.follows.is_some() && collection.has_whole_history();
         let served = ChainLink { number: collection.last_write, chain: collection.chain };
         let intake = [if is_served { served } else { ChainLink::default() }, collection.reached()];
         Ok(Plan {

@@ -8,13 +8,13 @@ use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::{HeaderValue, header};
 use tideline_api::{Closure, Ending, MAX_RESTORE_BYTES, Seal, parse};
-use tideline_archive::wire::{EndingRequest, RenewRequest, Renewed, StoredSeal};
+use tideline_archive::wire::{EndingRequest, Local, RenewRequest, Renewed, StoredSeal, Tenure, Writes};
 use tideline_model::{Digest, Error};
 use tideline_scheduler::Lane;
-use tideline_state::Stage;
 
 use super::Shared;
 use super::seals::{backup_digest, holds_of, seal_of};
+use super::standing::Archived;
 use crate::archiving::site_of;
 use crate::auth::Caller;
 use crate::extract::Path;
@@ -58,31 +58,25 @@ pub async fn sign_ending(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let (EndingRequest { seal, through }, _share) = app.other_bodies.read(body, parse).await?;
+    let (request, _share): (EndingRequest, _) = app.other_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
-    let sealed_by = seal.check()?;
-    if seal.collection != name {
-        return Err(Error::invalid(format!("seal: it must be of {name:?}")).into());
-    }
+    let (archived, seal) = (Archived::new(&name, &request, None)?, &request.seal);
     let (key, cluster_state) = app.node.key_in_use().await?;
-    let chain = seal.chain.parse()?;
-    let is_dropped =
-        cluster_state.has_dropped_since_backup(&name, seal.created, (through, chain), &sealed_by);
-    let closed = cluster_state.any_collection(&name).ok().filter(|it| {
-        it.life.stage != Stage::Open
-            && it.life.follows.is_none()
-            && cluster_state.honours(it, &sealed_by)
-            && cluster_state.origin_for(it).created == seal.created
-    });
-    let closure = closed.and_then(|it| {
-        let elsewhere =
-            if it.chain == chain { None } else { Some(it.life.closed_into.as_deref()?.to_owned()) };
+    let Local { tenure, writes, .. } = archived.local(&cluster_state);
+    let closure = archived.collection(&cluster_state).filter(|_| tenure == Tenure::Closed).and_then(|it| {
+        let elsewhere = match writes {
+            Writes::Same => None,
+            Writes::More => Some(it.life.closed_into.as_deref()?.to_owned()),
+            Writes::Other => return None,
+        };
         let (site, through) = (site_of(&cluster_state), cluster_state.position());
-        let vouches = it.life.closed_backup == Some(backup_digest(&seal));
+        let vouches = it.life.closed_backup == Some(backup_digest(seal));
         Some(Closure { site, elsewhere, holds: holds_of(it), through, vouches })
     });
     let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
-    Ok(json(&(is_dropped || closure.is_some()).then(|| Ending::signed(closure, &seal, now, &key))))
+    Ok(json(
+        &(tenure == Tenure::Dropped || closure.is_some()).then(|| Ending::signed(closure, seal, now, &key)),
+    ))
 }
 
 /// Renew seals

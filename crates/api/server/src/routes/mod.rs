@@ -1,6 +1,7 @@
 //! The table of routes. `/openapi.json` is generated from the same table, so the two can't drift
 //! apart. The doc comment of each handler is its description there.
 
+mod access_copies;
 mod archives;
 mod batch;
 mod cluster;
@@ -32,6 +33,7 @@ mod search;
 mod second_snapshot;
 mod several;
 mod splits;
+mod standing;
 mod states;
 mod steps;
 mod versions;
@@ -148,8 +150,11 @@ fn routes_of_archives() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(archives::restore_blocks))
         .routes(routes!(steps::take_step))
         .routes(routes!(steps::followers))
-        .routes(routes!(steps::copy_access))
-        .routes(routes!(steps::restore_access))
+        .routes(routes!(standing::of_backup))
+        .routes(routes!(standing::of_access))
+        .routes(routes!(access_copies::copy_access))
+        .routes(routes!(access_copies::take_access))
+        .routes(routes!(access_copies::from_version_7::restore_access))
         .routes(routes!(idempotency::read, idempotency::restore))
 }
 

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use tideline_api::{Attribute, BeginRestore, CollectionSettings, KeyEndBody, Seal};
+use tideline_api::{Attribute, BeginRestore, Closure, CollectionSettings, KeyEndBody, Seal};
 use tideline_model::scope_chain::ScopeChains;
 use tideline_model::{Error, Result, Snapshot, Version};
-use tideline_state::{ClusterState, Collection, CollectionSpec, KeyEnd, KeyEnds, Origin};
+use tideline_state::{ClusterState, Collection, CollectionSpec, Holds, KeyEnd, KeyEnds, Origin};
 
 use super::collections::check_name;
 
@@ -60,6 +60,15 @@ fn end_body(KeyEnd { last_write, chain, in_use_through, retired_at }: KeyEnd) ->
 pub fn holds_of(collection: &Collection) -> BTreeMap<String, Option<Attribute>> {
     let scope = |label| collection.hold_scopes.get(label).cloned().map(Into::into);
     collection.holds.keys().map(|label| (label.clone(), scope(label))).collect()
+}
+
+pub fn holds_in(closure: &Closure) -> Holds {
+    closure.holds.iter().map(|(label, scope)| (label.clone(), scope.clone().map(Into::into))).collect()
+}
+
+pub fn sealed_holds(seal: &Seal) -> Holds {
+    let scope = |label| seal.hold_scopes.get(label).cloned().map(Into::into);
+    seal.holds.iter().map(|label| (label.clone(), scope(label))).collect()
 }
 
 /// Stands for a backup with all its files, whether or not its seal has been renewed.

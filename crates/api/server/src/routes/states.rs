@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, Shared as SharedFuture};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tideline_api::{ArchiveChoice, CollectionBody, GROUP_HEADER, USER_HEADER, parse};
-use tideline_archive::{BackupOptions, Progress, RestoreOptions, SecondSite};
+use tideline_archive::{BackupOptions, RestoreOptions, SecondSite};
 use tideline_client::{Client, Failover, Failure};
 use tideline_model::{Dated, Error, ErrorCode, Result, Sent};
 use tideline_runtime::joined;
@@ -167,7 +167,7 @@ async fn run(
             tideline_archive::close(&nodes, &name, &archive, BackupOptions::default()).await.map(drop)
         }
         Change::Open => {
-            tideline_archive::open(&nodes, &name, |_| archives.open(&location), Progress::default())
+            tideline_archive::open(&nodes, &name, |_| archives.open(&location), RestoreOptions::default())
                 .await
                 .map(drop)
         }
@@ -175,9 +175,12 @@ async fn run(
         Change::Promote => {
             let archive = archives.open(&location)?;
             let site = SecondSite::new(&nodes, &archive, RestoreOptions::default()).await?;
-            tideline_archive::update_access(&nodes, &archive, site.trust()).await?;
-            site.take_over(&name, &BackupOptions::default()).await?;
-            tideline_archive::promote(&nodes, &name).await.map(drop)
+            let access = site.update_access().await?;
+            _ = site.take_over(&name, &BackupOptions::default()).await?;
+            if access.is_some_and(|it| !it.left_out.waiting.is_empty()) {
+                site.update_access().await?;
+            }
+            tideline_archive::promote(&nodes, &name, false).await.map(drop)
         }
     }
 }

@@ -1,23 +1,21 @@
-//! The routes by which the commands close, open, follow and promote collections, and carry keys and grants. Their bodies are
+//! The routes by which the commands close, open, follow and promote collections. Their bodies are
 //! those of `tideline_archive::wire`, and may change with each release. Other programs use the routes of `states`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use base64::prelude::{BASE64_STANDARD, Engine};
-use tideline_api::{AccessRecord, BeginRestore, CollectionBody, Ending, Seal, parse};
+use tideline_api::{BeginRestore, CollectionBody, Ending, Seal, parse};
 use tideline_archive::wire::{Follower, Followers, FollowersRequest, Step};
-use tideline_model::{Dated, Error, ErrorCode, Result, Sent, Version};
-use tideline_state::{Backup, ClusterState, Collection, DatedHolds, LifeStep, Stage};
-use tideline_transport::{decode, encode};
+use tideline_model::{Dated, Error, ErrorCode, Result, Sent};
+use tideline_state::{Backup, ClusterState, Collection, DatedHolds, LifeStep, Promotion, Stage};
 
 use super::Shared;
 use super::collections::described;
-use super::seals::{Unsealed, backup_digest, unseal};
+use super::seals::{Unsealed, backup_digest, holds_in, sealed_holds, unseal};
+use super::standing::has_signed;
 use crate::App;
 use crate::archiving::site_of;
 use crate::auth::Caller;
@@ -42,16 +40,19 @@ pub async fn take_step(
     let collection = match step {
         Step::BeginClosing => node.take_step(dated, LifeStep::BeginClosing).await?,
         Step::Close { seal, archive, ending } => {
-            let holds = ending.map(|ending| holds_in(&ending, &seal)).transpose()?;
+            let holds = ending.map(|ending| dated_holds(&ending, &seal)).transpose()?;
             let chain = own_chain(&app, &name, &seal).await?;
             let (archive, backup) = (checked(archive)?, Some(backup_digest(&seal)));
             node.take_step(dated, LifeStep::Close { archive, chain, backup, holds }).await?
+        }
+        Step::TakeHolds { seal, ending, only_adds } => {
+            take_holds(&app, dated, &seal, &ending, only_adds).await?
         }
         Step::InheritHolds { seal, ending } => {
             if seal.collection != name {
                 return Err(Error::invalid(format!("seal: it must be of {name:?}")).into());
             }
-            return Ok(json(&node.inherit_holds(&name, holds_in(&ending, &seal)?).await?));
+            return Ok(json(&node.inherit_holds(&name, dated_holds(&ending, &seal)?).await?));
         }
         Step::NoteHoldsArchived(through) => {
             node.take_step(dated, LifeStep::NoteHoldsArchived(through)).await?
@@ -61,7 +62,9 @@ pub async fn take_step(
             node.open_collection(dated, Some(own_chain(&app, &name, &seal).await?)).await?
         }
         Step::Follow { begin, archive } => follow(&app, dated, *begin, checked(archive)?).await?,
-        Step::Promote => node.promote(dated).await?,
+        Step::OpenFollower => node.take_step(dated, LifeStep::OpenFollower).await?,
+        Step::Promote => node.promote(dated, Promotion::WithArchive).await?,
+        Step::PromoteForDrill => node.promote(dated, Promotion::Drill).await?,
         Step::Drop => node.take_step(dated, LifeStep::DropFollower).await?,
     };
     Ok(json(&described(&app, &collection)))
@@ -80,7 +83,8 @@ fn checked(archive: String) -> Result<Arc<str>> {
 async fn own_chain(app: &App, name: &str, seal: &Seal) -> Result<tideline_model::Digest> {
     let (sealed_by, cluster_state) = (seal.check()?, app.node.log.read_index().await?);
     let collection = cluster_state.any_collection(name)?;
-    if seal.collection != name || seal.files.is_none() || !cluster_state.honours(collection, &sealed_by) {
+    let is_known = cluster_state.honours(collection, &sealed_by) || collection.awaits_signer(&sealed_by);
+    if seal.collection != name || seal.files.is_none() || !is_known {
         let message = format!(
             "the archive is no backup of this cluster's {name}, or is signed by a key that it doesn't know"
         );
@@ -89,13 +93,34 @@ async fn own_chain(app: &App, name: &str, seal: &Seal) -> Result<tideline_model:
     seal.chain.parse()
 }
 
-fn holds_in(ending: &Ending, seal: &Seal) -> Result<DatedHolds> {
+fn dated_holds(ending: &Ending, seal: &Seal) -> Result<DatedHolds> {
     ending.check()?;
     let closure = ending.closure.as_ref().filter(|_| ending.collection == seal.collection);
     let closure =
         closure.ok_or_else(|| Error::invalid("ending: it doesn't say that this collection was closed"))?;
-    let holds = closure.holds.iter().map(|(label, scope)| (label.clone(), scope.clone().map(Into::into)));
-    Ok(DatedHolds { created: seal.created, through: closure.through, holds: holds.collect() })
+    Ok(DatedHolds { created: seal.created, through: closure.through, holds: holds_in(closure) })
+}
+
+async fn take_holds(
+    app: &App,
+    name: Dated<&str>,
+    seal: &Seal,
+    ending: &Ending,
+    only_adds: bool,
+) -> Result<Arc<Collection>> {
+    let (mut dated, cluster_state) = (dated_holds(ending, seal)?, app.node.log.read_index().await?);
+    let found = cluster_state.any_collection(name.0)?;
+    // The collection has had these holds in this cluster, which may have released some since.
+    let is_own =
+        has_signed(&cluster_state, ending.signer.parse()?, dated.through) && dated.through > found.made_at();
+    if is_own && found.life.follows.is_none() {
+        return Ok(found.clone());
+    }
+    for (label, sealed) in sealed_holds(seal).into_iter().filter(|_| only_adds) {
+        let scope = dated.holds.entry(label).or_insert(sealed.clone());
+        scope.take_if(|scope| Some(&*scope) != sealed.as_ref());
+    }
+    app.node.take_step(name, LifeStep::TakeHolds(dated)).await
 }
 
 async fn follow(
@@ -120,23 +145,28 @@ pub async fn followers(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> HandlerResult {
-    let (FollowersRequest { archive, further }, _share) = app.write_bodies.read(body, parse).await?;
+    let (FollowersRequest { archive, further, names_changed_at }, _share) =
+        app.write_bodies.read(body, parse).await?;
     caller.confirm(&app).await?;
     let further = further.into_iter().map(|(name, chain, through)| {
         super::seals::require_restorable(through).and_then(|()| Ok((name, chain.parse()?, through)))
     });
-    app.node.follow_further(&further.collect::<Result<Vec<_>>>()?).await?;
+    app.node.follow_further(&further.collect::<Result<Vec<_>>>()?, names_changed_at).await?;
     Ok(json(&followers_of(&app.node.log.cluster_state(), &archive)))
 }
 
 fn followers_of(cluster_state: &ClusterState, archive: &str) -> Followers {
     let (mut followers, mut in_use, mut retired) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+    let mut others = BTreeMap::new();
     for collection in cluster_state.all_collections() {
-        let Some(origin) =
-            collection.origin.as_ref().filter(|_| collection.life.follows.as_deref() == Some(archive))
+        let Some((origin, follows)) = collection.origin.as_ref().zip(collection.life.follows.as_deref())
         else {
             continue;
         };
+        if follows != archive {
+            others.insert(collection.name.to_string(), follows.to_owned());
+            continue;
+        }
         for (key, end) in collection.inherited_ends() {
             match end.retired_at {
                 Some(_) => _ = retired.insert(key),
@@ -159,46 +189,7 @@ fn followers_of(cluster_state: &ClusterState, archive: &str) -> Followers {
         own_keys: cluster_state.signers().map(|(key, _)| key.to_string()).collect(),
         followed_keys: in_use.difference(&retired).map(ToString::to_string).collect(),
         followers,
+        others,
+        position: cluster_state.position(),
     }
-}
-
-/// Sign a copy of the keys and grants
-///
-/// Only for the command of the same release. It has no key's secret.
-#[utoipa::path(post, path = "/v1/backup/access", responses((status = 200, body = AccessRecord)))]
-pub async fn copy_access(State(app): Shared) -> HandlerResult {
-    app.node.log.require_version(Version::V7, "a backup of keys and grants").await?;
-    let (key, cluster_state) = app.node.key_in_use().await?;
-    let record = AccessRecord {
-        content: BASE64_STANDARD.encode(encode(&cluster_state.access_copy(site_of(&cluster_state)))),
-        through: cluster_state.position(),
-        signed_at: humantime::format_rfc3339_millis(SystemTime::now()).to_string(),
-        ..AccessRecord::default()
-    };
-    Ok(json(&record.signed(&key)))
-}
-
-/// Restore keys and grants
-///
-/// Only for the command of the same release. The answer lists the names that other keys have here.
-#[utoipa::path(post, path = "/v1/restore/access", request_body = AccessRecord,
-    responses((status = 200, body = Vec<String>)))]
-pub async fn restore_access(
-    State(app): Shared,
-    Extension(caller): Extension<Caller>,
-    body: Body,
-) -> HandlerResult {
-    let (record, _share): (AccessRecord, _) = app.write_bodies.read(body, parse).await?;
-    caller.confirm(&app).await?;
-    record.check()?;
-    let copy = BASE64_STANDARD.decode(&record.content).ok().and_then(|bytes| decode(&bytes));
-    let copy = copy.ok_or_else(|| Error::invalid("content: it is from a later version of Tideline"))?;
-    if record.is_update && !app.node.is_updated_by(&copy, record.through).await? {
-        return Ok(json(&()));
-    }
-    if let Caller::Anyone = caller {
-        let message = "a first key would lock everyone else out; start the nodes with a root key";
-        return Err(Error::new(ErrorCode::Conflict, message).into());
-    }
-    Ok(json(&app.node.restore_access(copy, record.through).await?))
 }

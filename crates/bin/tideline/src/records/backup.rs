@@ -1,15 +1,19 @@
 //! `tideline backup`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use tideline_api::{CollectionState, Ending, Seal};
-use tideline_archive::{Archive, BackupOptions, BackupSummary, COLLECTIONS_AT_ONCE, NotErased, Recipients};
+use tideline_archive::{
+    AccessBackup, AccessSaved, Archive, BackupOptions, BackupSummary, COLLECTIONS_AT_ONCE, Endings,
+    NotErased, Recipients, Yielded,
+};
 use tideline_client::{CollectionBody, Failover};
+use tideline_model::Snapshot;
 
-use super::rounds::{Round, parse_interval, repeat_every};
+use super::rounds::{Round, before_and_during, parse_interval, repeat_every};
 use super::{backups_made, progress};
 use crate::connection::ConnectionArguments;
 use crate::state_folder::state_folder;
@@ -37,6 +41,11 @@ pub struct Backup {
     /// Also save the API keys, as hashes, and the groups' grants. Later backups of all collections keep them up to date
     #[arg(long, conflicts_with = "collections")]
     with_access: bool,
+    // Gains: a restored cluster can go on with an archive that a lost one had to itself; there is nothing to measure. Off because
+    // that one may be alive. Give it once, if an error asks for it. See journal/whose-backup-it-is.md.
+    /// Go on with what another cluster has closed or promoted, and replace its keys and grants. That cluster must be gone for good
+    #[arg(long, conflicts_with = "every")]
+    take_over: bool,
     /// Go on until stopped, and begin a backup this often, such as 30s
     #[arg(long, value_name = "TIME", value_parser = parse_interval)]
     every: Option<Duration>,
@@ -58,6 +67,7 @@ pub async fn run(arguments: Backup) -> Result<()> {
         let options = BackupOptions {
             is_one_of_all,
             mends,
+            takes_over: arguments.take_over,
             merges: arguments.every.is_some(),
             ..backup_options(recipients.clone())
         };
@@ -81,23 +91,49 @@ impl Pass<'_> {
     /// If one collection fails, the others are still backed up.
     async fn run(&self) -> Result<()> {
         let Self { nodes, archive, options, arguments } = self;
-        let all = nodes.with_retries(|node| async move { node.collections().await }).await?;
-        let mut names = arguments.collections.clone();
+        if options.takes_over && options.is_one_of_all {
+            tideline_archive::take_archive_over(nodes, archive).await?;
+        }
+        let endings = &Endings::new(nodes, options.takes_over);
+        let mut access =
+            options.is_one_of_all.then(|| AccessBackup::new(nodes, archive, options, arguments.with_access));
+        // A revocation or a drop doesn't wait for the slowest collection. Whatever fails here is tried again below, and reported.
+        let (mut signer, mut recorded) = (None, BTreeSet::new());
+        let hurry = async || {
+            _ = save_access(&mut access, false, &mut signer).await;
+            let dropped = tideline_archive::dropped_names(nodes).await.unwrap_or_default();
+            let new = dropped.iter().filter(|&name| recorded.insert(name.clone()));
+            let record = |name| async move { endings.record(name, None, archive).await.map(print_any) };
+            stream::iter(new.map(String::as_str)).map(record).buffered(COLLECTIONS_AT_ONCE).count().await;
+        };
+        let (all, failed, has_store_failed) = before_and_during(self.back_up_all(), hurry).await?;
+        // The command fails anyway then, and each record would wait for the store again.
+        let (mut recorded, mut saved) = (Ok(()), Ok(()));
+        if !has_store_failed {
+            recorded = self.record_endings(endings, &all).await;
+            let outcome = save_access(&mut access, failed.is_empty(), &mut signer).await;
+            saved = outcome.map(|is_of_another| self.print_access(signer, is_of_another));
+        }
+        ensure!(failed.is_empty(), "not backed up: {}", failed.join(", "));
+        saved.context("the keys and grants are not backed up").and(recorded)?;
         if options.is_one_of_all {
+            let known = all.iter().map(|collection| &collection.name).collect();
+            require_purges_of_others(nodes, archive, &known, arguments.every.is_none()).await?;
+        }
+        if options.recipients.is_empty() { Ok(()) } else { self.require_encryption().await }
+    }
+
+    /// Returns the cluster's collections, and what [`Self::back_up`] does.
+    async fn back_up_all(&self) -> Result<(Vec<CollectionBody>, Vec<String>, bool)> {
+        let all = self.nodes.with_retries(|node| async move { node.collections().await }).await?;
+        let mut names = self.arguments.collections.clone();
+        if self.options.is_one_of_all {
             names = all.iter().map(|collection| collection.name.clone()).collect();
         }
         let left_out = self.left_out(&all, &names);
         names.retain(|name| !left_out.contains(name));
         let (failed, has_store_failed) = self.back_up(&names).await?;
-        // The command fails anyway then, and each record would wait for the store again.
-        let recorded = if has_store_failed { Ok(()) } else { self.record_the_rest(&all).await };
-        ensure!(failed.is_empty(), "not backed up: {}", failed.join(", "));
-        recorded?;
-        if options.is_one_of_all {
-            let known = all.iter().map(|collection| &collection.name).collect();
-            require_purges_of_others(nodes, archive, &known).await?;
-        }
-        if options.recipients.is_empty() { Ok(()) } else { self.require_encryption().await }
+        Ok((all, failed, has_store_failed))
     }
 
     /// Those of the `names` whose writes are all in some archive already. One that is closing may have others, and fails.
@@ -146,43 +182,42 @@ impl Pass<'_> {
         Ok((failed, has_store_failed))
     }
 
-    async fn record_the_rest(&self, all: &[CollectionBody]) -> Result<()> {
-        let Self { nodes, archive, options, arguments } = self;
-        let recorded = self.record_endings(all).await;
-        if options.is_one_of_all {
-            let saved =
-                tideline_archive::back_up_access(nodes, archive, options, arguments.with_access).await;
-            if let Some(record) = saved.context("the keys and grants are not backed up")? {
-                if arguments.every.is_none() {
-                    println!("keys and grants: saved, and signed by {}", record.signer);
-                }
-                note_signature("keys and grants", &record.signature, &record.signed_at);
+    fn print_access(&self, signer: Option<String>, is_of_another: bool) {
+        match signer {
+            _ if self.arguments.every.is_some() => {}
+            _ if is_of_another => {
+                println!("keys and grants: left out, since the archive has another cluster's")
             }
+            Some(signer) => println!("keys and grants: saved, and signed by {signer}"),
+            None => {}
         }
-        recorded
     }
 
     /// Records each drop and closing that the archive lacks, whichever collections the command has named.
-    async fn record_endings(&self, all: &[CollectionBody]) -> Result<()> {
-        let Self { nodes, archive, .. } = self;
+    async fn record_endings(&self, endings: &Endings<'_>, all: &[CollectionBody]) -> Result<()> {
         let dropped =
-            tideline_archive::dropped_names(nodes).await.context("can't tell what has been dropped")?;
+            tideline_archive::dropped_names(self.nodes).await.context("can't tell what has been dropped")?;
         // Only an admin of the collection is told its archive.
         let closed = all.iter().filter(|it| it.archive.is_some() && it.follows.is_none());
-        let trust = &tideline_archive::Trust::default();
-        let ended = dropped.iter().map(|name| (name, None)).chain(closed.map(|it| (&it.name, Some(it))));
-        let record = |(name, closed): (&String, _)| {
-            let name = name.clone();
-            async move {
-                let outcome = match closed {
-                    Some(closed) => self.record_closure(closed, trust).await,
-                    None => tideline_archive::record_drop(nodes, &name, archive).await.map(print_any),
-                };
-                outcome
-                    .inspect_err(|error| eprintln!("{name}: {error:#}"))
-                    .err()
-                    .map(|_| (name, closed.is_some()))
+        for CollectionBody { name, .. } in closed.clone().filter(|it| dropped.contains(&it.name)) {
+            print_undone(name, tideline_archive::undone_purge(self.nodes, name, &self.archive).await?);
+        }
+        let mut ended = BTreeMap::from_iter(dropped.into_iter().map(|name| (name, None)));
+        ended.extend(closed.map(|it| (it.name.clone(), Some(it))));
+        let record = |(name, closed): (String, Option<_>)| async move {
+            let mut outcome = endings.record(&name, closed, &self.archive).await.map(print_any);
+            if let Some(yielded) = outcome.as_ref().err().filter(|error| error.is::<Yielded>()) {
+                eprintln!("{name}: {yielded}");
+                return None;
             }
+            // Neither archive waits for the other, since the collection's own may be out of reach.
+            if let Some(closed) = closed {
+                outcome = outcome.and(endings.archive_holds(closed, Archive::open).await.map(print_any));
+            }
+            outcome
+                .inspect_err(|error| eprintln!("{name}: {error:#}"))
+                .err()
+                .map(|_| (name, closed.is_some()))
         };
         let failed: Vec<_> = stream::iter(ended).map(record).buffered(COLLECTIONS_AT_ONCE).collect().await;
         let names = |closed| {
@@ -192,13 +227,6 @@ impl Pass<'_> {
         ensure!(dropped.is_empty(), "not recorded as dropped, so a restore may bring back: {dropped}");
         ensure!(closed.is_empty(), "the archive is out of date for these closed collections: {closed}");
         Ok(())
-    }
-
-    /// Neither archive waits for the other, since the collection's own may be out of reach.
-    async fn record_closure(&self, closed: &CollectionBody, trust: &tideline_archive::Trust) -> Result<()> {
-        let here =
-            tideline_archive::record_closure(self.nodes, closed, &self.archive, trust).await.map(print_any);
-        here.and(tideline_archive::archive_holds(self.nodes, closed, Archive::open).await.map(print_any))
     }
 
     async fn require_encryption(&self) -> Result<()> {
@@ -216,6 +244,21 @@ impl Pass<'_> {
         }
         Ok(())
     }
+}
+
+/// Notes the key that has signed the copy. Returns whether the archive has another cluster's instead.
+async fn save_access(
+    access: &mut Option<AccessBackup<'_>>,
+    has_all: bool,
+    signer: &mut Option<String>,
+) -> Result<bool> {
+    let Some(access) = access else { return Ok(false) };
+    let saved = access.save(has_all).await?;
+    if let AccessSaved::Saved(record) = &saved {
+        note_signature("keys and grants", &record.signature, &record.signed_at);
+        *signer = Some(record.signer.clone());
+    }
+    Ok(matches!(saved, AccessSaved::OfAnother))
 }
 
 fn print_any(ending: Option<Ending>) {
@@ -237,14 +280,19 @@ async fn require_purges_of_others(
     nodes: &Failover,
     archive: &Archive,
     known: &BTreeSet<&String>,
+    tells_all: bool,
 ) -> Result<()> {
     let others = archive.folders().await?.into_iter().filter(|name| !known.contains(name));
     let (complete, incomplete) = archive.contents_of(others.collect()).await?;
     let mut unerased = Vec::new();
     for name in complete.into_iter().chain(incomplete.into_keys()) {
-        if let Err(error) = tideline_archive::require_purges_of_dropped(nodes, &name, archive).await {
-            eprintln!("{name}: {error:#}");
-            unerased.push(name);
+        match tideline_archive::require_purges_of_dropped(nodes, &name, archive).await {
+            Ok(false) if tells_all => eprintln!("{name}: left as it is, since this key may not back it up"),
+            Ok(_) => {}
+            Err(error) => {
+                eprintln!("{name}: {error:#}");
+                unerased.push(name);
+            }
         }
     }
     ensure!(
@@ -299,9 +347,7 @@ fn print_backed_up(name: &str, summary: BackupSummary) {
             seal.last_write
         );
     }
-    if let Some(purge) = summary.undone_purge {
-        eprintln!("{name}: its restore has undone the purge at write {purge}: purge those documents again");
-    }
+    print_undone(name, summary.undone_purge);
     if keeps_old_versions {
         eprintln!(
             "{name}: the bucket keeps old versions of the replaced files, with any purged content, until you delete them"
@@ -309,6 +355,12 @@ fn print_backed_up(name: &str, summary: BackupSummary) {
     }
     if undeleted > 0 {
         eprintln!("{name}: could not delete {undeleted} files that are no longer needed");
+    }
+}
+
+pub fn print_undone(name: &str, purge: Option<Snapshot>) {
+    if let Some(purge) = purge {
+        eprintln!("{name}: its restore has undone the purge at write {purge}: purge those documents again");
     }
 }
 

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tideline_api::{AccessRecord, Ending};
 use tideline_archive::{
-    Archive, Followed, Identities, KeyCounts, RestoreOptions, RestoreSummary, SecondSite, Trust,
+    AccessTaken, Archive, Followed, FollowedAccess, Identities, KeyCounts, RestoreOptions, RestoreSummary,
+    SecondSite, Trust,
 };
 use tideline_client::{Failover, Failure};
 use tideline_model::ErrorCode;
 
 use super::archive::open;
 use super::backup::print_by_nodes;
-use super::rounds::{Round, parse_interval, repeat_every};
+use super::rounds::{Round, before_and_during, parse_interval, repeat_every};
 use super::{backups_made, progress};
 use crate::connection::ConnectionArguments;
 
@@ -37,6 +37,12 @@ pub struct Restore {
     /// last day that is sent again then takes effect again
     #[arg(long)]
     without_idempotency_keys: bool,
+    // Gains: what is left of a collection, or of the keys, can be restored; there is nothing to measure. Off because it would
+    // pass for the whole. Give it if an error asks for it. See journal/whose-backup-it-is.md.
+    /// Restore a named collection although its last writes are in another archive, and keys with filters
+    /// although they are newer than the documents
+    #[arg(long, conflicts_with = "follow")]
+    allow_outdated: bool,
     /// Restore only this shard of a collection that exists, because all its replicas are lost
     #[arg(long, value_name = "NUMBER", requires = "collections", conflicts_with_all = ["shards", "replicas"])]
     lost_shard: Option<u32>,
@@ -83,11 +89,12 @@ impl TrustArguments {
 
 impl Restore {
     fn options(&self) -> Result<RestoreOptions> {
-        let &Self { shards, replicas, without_idempotency_keys, .. } = self;
+        let &Self { shards, replicas, without_idempotency_keys, allow_outdated, .. } = self;
         Ok(RestoreOptions {
             shards,
             replicas,
             without_idempotency_keys,
+            allows_outdated: allow_outdated,
             trust: self.trust.read()?,
             ..Default::default()
         })
@@ -105,7 +112,10 @@ pub async fn run(arguments: Restore) -> Result<()> {
     let (archive, collections, mut refused) =
         open(&arguments.archive, &arguments.identities, arguments.collections).await?;
     if arguments.with_access {
-        restore_access(&nodes, &archive.access().await?, &options.trust).await?;
+        let taken = tideline_archive::restore_access(&nodes, &archive, &options).await;
+        if let Some(taken) = taken.context("restoring the keys and grants")? {
+            print_access(&taken, "Make them again, or add --allow-outdated");
+        }
     }
     for name in collections {
         let options = RestoreOptions { progress: progress::shown_as(&name), ..options.clone() };
@@ -147,84 +157,73 @@ async fn honour_ending(
     name: &str,
     options: &RestoreOptions,
 ) -> Result<bool> {
-    let reader = archive.reader(name).await?;
-    let Some(ending) = reader.ending().await? else { return Ok(false) };
-    options.trust.require_of_ending(nodes, &ending, reader.seal()).await?;
-    tideline_archive::inherit_holds(nodes, &reader, &ending).await?;
-    let Ending { signed_at, closure, .. } = &ending;
-    match closure.as_ref().map(|closure| &closure.elsewhere) {
-        None => println!("{name}: left out, since it had been dropped by {signed_at}. Name it to restore it"),
-        Some(Some(other)) => {
+    let Some(ending) = tideline_archive::restore_ending(nodes, name, archive, options).await? else {
+        return Ok(false);
+    };
+    match (&ending.closure, ending.elsewhere()) {
+        (None, _) => println!(
+            "{name}: left out, since it had been dropped by {}. Name it to restore it",
+            ending.signed_at
+        ),
+        (_, Some(other)) => {
             println!("{name}: left out, since its last writes are only in {other}. Restore it from there");
         }
-        Some(None)
-            if tideline_archive::restore_as_closed(nodes, &reader, ending.clone(), options).await? =>
-        {
-            println!("{name}: closed, as it was. `tideline collection open` brings its documents back");
+        (Some(_), None) => {
+            println!("{name}: closed, as it was. `tideline collection open` brings its documents back")
         }
-        Some(None) => return Ok(false),
     }
     Ok(true)
 }
 
-async fn restore_access(nodes: &Failover, record: &AccessRecord, trust: &Trust) -> Result<()> {
-    let taken = tideline_archive::restore_access(nodes, record, trust)
-        .await
-        .context("restoring the keys and grants")?;
-    println!("keys and grants: as of {}", record.signed_at);
-    if !taken.is_empty() {
+/// `advice` says what becomes of the keys and grants that are newer than the documents.
+pub fn print_access(AccessTaken { signed_at, left_out }: &AccessTaken, advice: &str) {
+    println!("keys and grants: as of {signed_at}");
+    if !left_out.taken.is_empty() {
         eprintln!(
             "these keys were left out, since this cluster has had others of their names: {}",
-            taken.join(", ")
+            left_out.taken.join(", ")
         );
     }
-    Ok(())
+    if !left_out.waiting.is_empty() {
+        eprintln!(
+            "these were left out, since the documents here may lack marks that their filters or scopes must heed: {}. {advice}",
+            left_out.waiting.join(", ")
+        );
+    }
 }
 
 /// The list of signers is read anew for each round, so that it can be replaced after a rotation.
 async fn follow(nodes: &Failover, arguments: &Restore) -> Result<()> {
     let archive =
         Archive::open(&arguments.archive)?.with_identities(Identities::read(&arguments.identities)?);
-    let mut access = AccessRecord::default();
+    let mut access = FollowedAccess::default();
     let round = async || {
         let archive = archive.afresh();
         let site = SecondSite::new(nodes, &archive, arguments.options()?).await?;
-        if site.is_promoted().await? {
+        if site.is_promoted() {
             println!("this site has been promoted, and follows no more");
             return Ok(Round { is_last: true, ..Round::default() });
         }
-        let mut round = Round::default();
-        if arguments.with_access {
-            let followed = follow_access(nodes, &archive, site.trust(), &mut access).await;
-            round.troubles.extend(followed.err().map(|error| format!("{error:#}")));
-        }
+        let (mut round, mut trouble_with_access) = (Round::default(), None);
+        let follow_access = async || {
+            if arguments.with_access {
+                let taken = site.follow_access(&mut access).await;
+                taken.iter().flatten().for_each(|it| print_access(it, "They come with a later backup"));
+                trouble_with_access = taken.err().map(|error| format!("keys and grants: {error:#}"));
+            }
+        };
         let report = |name: &str, outcome| match outcome {
             Ok(followed) => print_followed(name, followed),
             Err(error) => _ = round.troubles.insert(format!("{name}: {error:#}")),
         };
-        site.follow(&arguments.collections, report).await.map(|()| round)
+        before_and_during(site.follow(&arguments.collections, report), follow_access).await?;
+        round.troubles.extend(trouble_with_access);
+        Ok(round)
     };
     repeat_every(arguments.every, round).await
 }
 
-async fn follow_access(
-    nodes: &Failover,
-    archive: &Archive,
-    trust: &Trust,
-    last: &mut AccessRecord,
-) -> Result<()> {
-    let record = archive.access().await?;
-    if record.content != last.content {
-        restore_access(nodes, &record, trust).await?;
-    } else if record.through > last.through {
-        // The cluster must know how new its copy is, to refuse any from in between.
-        tideline_archive::restore_access(nodes, &record, trust).await?;
-    }
-    *last = record;
-    Ok(())
-}
-
-fn print_followed(name: &str, followed: Followed) {
+pub fn print_followed(name: &str, followed: Followed) {
     match followed {
         Followed::Unchanged => {}
         Followed::Took(seal) => println!("{name}: up to write {}, as of {}", seal.last_write, seal.sealed_at),

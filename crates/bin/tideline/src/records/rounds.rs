@@ -5,7 +5,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tideline_cli::stop_signal;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::sync::Notify;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+/// A revocation or a drop waits no longer than this for a backup that is being made or taken.
+const CHORE_EVERY: Duration = Duration::from_secs(2);
 
 /// What a round has to tell.
 #[derive(Default)]
@@ -46,4 +50,16 @@ pub async fn repeat_every(time: Duration, mut round: impl AsyncFnMut() -> Result
         () = stop => {}
     }
     Ok(())
+}
+
+/// Does a short chore before some work, and again now and then for as long as that takes. No chore is cut short.
+pub async fn before_and_during<T>(work: impl Future<Output = T>, mut chore: impl AsyncFnMut()) -> T {
+    chore().await;
+    let end = Notify::new();
+    let chores = async {
+        while timeout(CHORE_EVERY, end.notified()).await.is_err() {
+            chore().await;
+        }
+    };
+    tokio::join!(async { (work.await, end.notify_one()).0 }, chores).0
 }

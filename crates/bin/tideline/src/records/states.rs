@@ -11,9 +11,9 @@ use tideline_archive::{
 };
 use tideline_client::{CollectionBody, Failover};
 
-use super::backup::{backup_options, note_signature};
+use super::backup::{backup_options, note_signature, print_undone};
 use super::progress;
-use super::restore::TrustArguments;
+use super::restore::{TrustArguments, print_access, print_followed};
 use crate::connection::ConnectionArguments;
 
 #[derive(clap::Subcommand)]
@@ -35,6 +35,11 @@ pub struct Close {
     /// Encrypt for this public key from age-keygen [default: as the archive is]
     #[arg(long = "recipient", value_name = "KEY")]
     recipients: Vec<String>,
+    // Gains: a collection that was once much larger leaves its nodes; there is nothing to measure. Off because only nodes with
+    // more memory can then open it. Give it if an error asks for it. See journal/bugs/archives-and-purges/bug-culled-matter-cannot-be-opened.md.
+    /// Close it although the nodes lack the memory to open it again
+    #[arg(long)]
+    without_room: bool,
     #[command(flatten)]
     access: Access,
 }
@@ -45,6 +50,11 @@ pub struct Open {
     /// The archive [default: the one that it was closed into]
     #[arg(long)]
     archive: Option<String>,
+    // Gains: an archive with damaged keys can be opened; there is nothing to measure. Off because a resent write could
+    // take effect twice. Give it if an error asks for it. See journal/restored-idempotency-keys.md.
+    /// Leave out the archive's idempotency keys, as you must if their file is damaged
+    #[arg(long)]
+    without_idempotency_keys: bool,
     #[command(flatten)]
     access: Access,
 }
@@ -85,12 +95,14 @@ impl Access {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Close(arguments) => close(arguments).await,
-        Command::Open(Open { name, archive, access }) => {
+        Command::Open(Open { name, archive, without_idempotency_keys, access }) => {
             let (nodes, identities) = access.open()?;
             let archive = |recorded: &str| {
                 Ok(Archive::open(archive.as_deref().unwrap_or(recorded))?.with_identities(identities))
             };
-            let opened = tideline_archive::open(&nodes, &name, archive, progress::shown_as(&name)).await?;
+            let progress = progress::shown_as(&name);
+            let options = RestoreOptions { without_idempotency_keys, progress, ..RestoreOptions::default() };
+            let opened = tideline_archive::open(&nodes, &name, archive, options).await?;
             println!("{name} is open, with every write up to {}", opened.snapshot);
             Ok(())
         }
@@ -98,11 +110,14 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-async fn close(Close { name, archive, recipients, access }: Close) -> Result<()> {
+async fn close(Close { name, archive, recipients, without_room, access }: Close) -> Result<()> {
     let ((nodes, identities), recipients) = (access.open()?, Recipients::parse(&recipients)?);
     let archive = Archive::create_lasting(&archive, &name)?.with_identities(identities);
-    let options =
-        tideline_archive::BackupOptions { progress: progress::shown_as(&name), ..backup_options(recipients) };
+    let options = tideline_archive::BackupOptions {
+        progress: progress::shown_as(&name),
+        closes_without_room: without_room,
+        ..backup_options(recipients)
+    };
     let Closed { collection, reader } = tideline_archive::close(&nodes, &name, &archive, options).await?;
     let seal = reader.seal();
     note_signature(&name, &seal.signature, &seal.sealed_at);
@@ -113,6 +128,7 @@ async fn close(Close { name, archive, recipients, access }: Close) -> Result<()>
         if reader.is_encrypted() { "" } else { "not " },
         seal.signer
     );
+    print_undone(&name, tideline_archive::undone_purge(&nodes, &name, &archive).await?);
     if !collection.erasing.is_empty() {
         eprintln!(
             "{name}: still to be deleted on {}, which do so when they are back",
@@ -143,33 +159,51 @@ async fn promote(Promote { names, all, without_archive, trust, access }: Promote
         println!("no collection follows an archive");
     }
     let mut failed = Vec::new();
-    for (location, mut names) in by_archive {
+    for (location, names) in by_archive {
         if without_archive {
             failed.extend(promote_each(&nodes, None, names).await);
             continue;
         }
-        let hint = "--without-archive promotes what this site has";
-        let archive = &Archive::open(&location).context(hint)?.with_identities(identities.clone());
         let options = RestoreOptions { trust: trust.read()?, ..RestoreOptions::default() };
-        let site = SecondSite::new(&nodes, archive, options).await?;
-        if all {
-            site.claim_archive().await.context(hint)?;
-        }
-        match tideline_archive::update_access(&nodes, archive, site.trust()).await {
-            Ok(signed_at) => signed_at.iter().for_each(|time| println!("keys and grants: as of {time}")),
-            Err(error) => {
-                eprintln!("keys and grants: {error:#}. Check them, since they may lack a revocation");
-                failed.push("the keys and grants".into());
-            }
-        }
-        if all {
-            failed.extend(promote_each(&nodes, Some(&site), std::mem::take(&mut names)).await);
-            names = site.not_yet_followed().await?;
-        }
-        failed.extend(promote_each(&nodes, Some(&site), names).await);
+        let promoted = async {
+            let archive = Archive::open(&location)?.with_identities(identities.clone());
+            promote_from(&nodes, &archive, options, names, all).await
+        };
+        failed.extend(promoted.await.context("--without-archive promotes what this site has")?);
     }
     ensure!(failed.is_empty(), "not promoted: {}", failed.join(", "));
     Ok(())
+}
+
+/// Returns the names of those that have failed. With an error, none has been promoted.
+async fn promote_from(
+    nodes: &Failover,
+    archive: &Archive,
+    options: RestoreOptions,
+    mut names: Vec<String>,
+    is_of_all: bool,
+) -> Result<Vec<String>> {
+    let mut site = SecondSite::new(nodes, archive, options.clone()).await?;
+    if is_of_all {
+        // The first look knows whose the archive was, and the second finds what came before the claim took effect.
+        names.extend(site.enlist_new_collections().await?);
+        site.claim_archive().await?;
+        names.extend(site.enlist_new_collections().await?);
+        site = SecondSite::new(nodes, archive, options).await?;
+    }
+    let mut access = site.update_access().await.context("the keys and grants")?;
+    let mut failed = promote_each(nodes, Some(&site), names).await;
+    if access.as_ref().is_some_and(|it| !it.left_out.waiting.is_empty()) {
+        match site.update_access().await {
+            Ok(taken) => access = taken,
+            Err(error) => {
+                eprintln!("keys and grants: {error:#}");
+                failed.push("the newest keys and grants".into());
+            }
+        }
+    }
+    access.iter().for_each(|it| print_access(it, "Make them again, unless the next promotion brings them"));
+    Ok(failed)
 }
 
 /// Returns the names of those that have failed.
@@ -191,9 +225,12 @@ async fn promote_one(
 ) -> Result<()> {
     let mut until = String::new();
     if let Some((site, options)) = site {
-        let Some(taken) = site.take_over(name, options).await? else {
-            println!("{name}: left out, since its first site no longer has it open, or in this archive");
-            return Ok(());
+        let taken = match site.take_over(name, options).await? {
+            Ok(taken) => taken,
+            Err(gone) => {
+                print_followed(name, gone);
+                return Ok(());
+            }
         };
         taken.own_seal.inspect(|seal| note_signature(name, &seal.signature, &seal.sealed_at));
         until = taken
@@ -201,7 +238,7 @@ async fn promote_one(
             .map(|time| format!(", which were all that the first site had at {time}"))
             .unwrap_or_default();
     }
-    let promoted = tideline_archive::promote(nodes, name).await?;
+    let promoted = tideline_archive::promote(nodes, name, site.is_none()).await?;
     let state = if promoted.state == CollectionState::Open { "takes writes" } else { "stays closed" };
     println!(
         "{name}: promoted, and {state}. It has every write up to {}{until}. Any later one is lost",
