@@ -549,7 +549,7 @@ def test_nothing_is_exported_if_a_document_is_marked_and_then_deleted(visit, clu
     mail.write(delete=["M07"])
     page.click("#export")
     page.click("#export-formats:not([inert]) #export-dat")
-    expect(page.locator("#search-error")).to_contain_text("M07 has gone")
+    expect(page.locator("#search-error")).to_contain_text("M07 is marked privileged")
 
 
 def test_nothing_is_exported_if_a_marked_document_is_deleted_and_written_again(visit, cluster, mail):
@@ -561,7 +561,7 @@ def test_nothing_is_exported_if_a_marked_document_is_deleted_and_written_again(v
     mail.write([{"id": "M07", "text": text}])
     page.click("#export")
     page.click("#export-formats:not([inert]) #export-dat")
-    expect(page.locator("#search-error")).to_contain_text("M07 has gone")
+    expect(page.locator("#search-error")).to_contain_text("M07 is marked privileged")
 
 
 def test_no_receipt_of_an_export_holds_a_value_of_an_omitted_field(visit, cluster, mail):
@@ -582,7 +582,7 @@ def test_nothing_is_exported_if_a_text_is_marked_and_then_replaced(visit, cluste
     mail.write([{"id": "M07", "text": "redacted"}])
     page.click("#export")
     page.click("#export-formats:not([inert]) #export-dat")
-    expect(page.locator("#search-error")).to_contain_text("M07 has gone")
+    expect(page.locator("#search-error")).to_contain_text("M07 is marked privileged")
 
 
 def test_nothing_is_exported_if_a_document_is_replaced_out_of_the_keys_sight_at_the_end(visit, cluster, mail):
@@ -595,13 +595,14 @@ def test_nothing_is_exported_if_a_document_is_replaced_out_of_the_keys_sight_at_
     settings = {"role": "read", "filter": {"not": {"eq": {"privileged": True}}}}
     made = cluster.http.put(f"{cluster.urls[0]}/v1/keys/{uuid.uuid4().hex}", json=settings)
     page = visit(cluster, mail, made.json()["secret"])
-    page.route("**/versions", replace, times=1)
     page.click("#export")
+    page.get_by_label("Export without checking hidden relatives").check()
+    page.route("**/objections", replace, times=1)
     page.click("#export-formats:not([inert]) #export-dat")
     expect(page.locator("#search-error")).to_contain_text("have been hidden from you")
 
 
-def test_nothing_is_exported_if_a_document_is_hidden_just_while_its_versions_are_listed(visit, cluster, mail):
+def test_nothing_is_exported_if_a_document_is_hidden_just_while_it_is_judged(visit, cluster, mail):
     def seal(route):
         mail.write(patch=[{"id": "M07", "set": {"privileged": True}}])
         mail.write([{"id": "M07", "text": "redacted", "sealed": True}])
@@ -613,10 +614,11 @@ def test_nothing_is_exported_if_a_document_is_hidden_just_while_its_versions_are
     settings = {"role": "read", "filter": {"not": {"eq": {"sealed": True}}}}
     made = cluster.http.put(f"{cluster.urls[0]}/v1/keys/{uuid.uuid4().hex}", json=settings)
     page = visit(cluster, mail, made.json()["secret"])
-    page.route("**/versions", seal, times=1)
     page.click("#export")
+    page.get_by_label("Export without checking hidden relatives").check()
+    page.route("**/objections", seal, times=1)
     page.click("#export-formats:not([inert]) #export-dat")
-    expect(page.locator("#search-error")).to_contain_text("M07 has gone")
+    expect(page.locator("#search-error")).to_contain_text("have been hidden from you")
 
 
 def test_nothing_is_exported_if_a_relative_that_is_no_hit_joins_a_withholding(visit, cluster, mail):

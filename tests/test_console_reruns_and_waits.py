@@ -66,9 +66,16 @@ def test_the_export_of_a_rerun_stops_at_a_family_that_has_been_marked_since(visi
         cases.write(patch=[{"id": f"M0{n}.1", "set": {"withhold": True}} for n in range(3)])
         cluster.run("export", cases.name, "--match=advice", *withheld, "-o", "out.jsonl")
     rerun(page, file)
-    assert exported(page) == ["M00", "M01", "M02"]
+
+    def begin(page):
+        page.click("#export")
+        if maker == "command":
+            page.get_by_label("Export the rest of their families").check()
+        page.click("#export-formats:not([inert]) #export-jsonl")
+
+    assert exported(page, begin) == ["M00", "M01", "M02"]
     cases.write(patch=[{"id": "M01.1", "set": {"privileged": True}}])
-    begin_export(page)
+    begin(page)
     expect(page.locator("#search-error")).to_contain_text("the family of M01 now has")
 
 
@@ -84,7 +91,7 @@ def test_the_rerun_of_a_sample_exports_what_its_receipts_cover(visit, cluster, h
 
 def test_an_export_outlasts_another_page_and_another_search(visit, cluster, hundred):  # noqa: F811
     page = visit(cluster, hundred)
-    request = hold_next(page, "versions", begin_export)
+    request = hold_next(page, "search", begin_export, having='"include":["text"]')
     page.click("#more")
     expect(page.locator(".hit")).to_have_count(100)
     page.fill("#words", "nothing")

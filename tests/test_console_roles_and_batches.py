@@ -55,6 +55,8 @@ def test_a_reviewer_exports_pages_of_families_after_a_mark_on_another_document(v
     search(page, words="w0")
     expect(page.locator("#count")).to_have_text("1,100 documents, with families")
     mark(mail, "other")
+    page.click("#export")
+    page.get_by_label("Export without checking hidden relatives").check()
     assert len(Path(downloaded(page, "#export-csv", ".csv")).read_text().splitlines()) == 1 + 1100
 
 

@@ -141,7 +141,7 @@ def test_tag_all_shows_its_coding_after_withholding_from_a_sample(visit, cluster
 @pytest.mark.parametrize("is_marked_later", [False, True])
 def test_a_withheld_hits_copy_stays_out_of_the_next_search_too(visit, cluster, label, is_marked_later):  # noqa: F811
     kinds = {"privileged": "boolean", "thread": "keyword", "family": "keyword"}
-    threads = [{"thread": it} for it in "1122"]
+    threads = [{"thread": it, "family": own} for it, own in zip("1122", "abcd", strict=True)]
     cases = collection_of(cluster, kinds, *threads, {"text": "alone"}, {"privileged": True})
     mark(cases, "d")
     if not is_marked_later:

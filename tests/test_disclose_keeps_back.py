@@ -69,13 +69,9 @@ def test_what_one_alternative_excludes_and_another_finds_is_disclosed(small):
 def test_the_relatives_of_a_marked_document_are_withheld_unless_they_were_produced(small):
     mark(small, "c")
     assert words_in(small.disclose(export(small, "hits.csv", "--match=list"))) == ["list", "lunch"]
-    assert words_in(
-        small.disclose(export(small, "hits.csv", "--match=annexword", "--withhold=privileged=true"))
-    ) == [
-        "list",
-        "annex",
-        "lunch",
-    ]
+    receipts = export(small, "hits.csv", "--match=annexword", "--withhold=privileged=true")
+    assert "relatives that are marked" in small.cluster.refuse(*small.disclosing(receipts, "--accept")[1])
+    assert words_in(small.disclose(receipts, "--withhold=privileged=true")) == ["list", "annex", "lunch"]
 
 
 def test_whole_families_are_still_withheld_after_a_purge(small):
@@ -83,8 +79,7 @@ def test_whole_families_are_still_withheld_after_a_purge(small):
         small, "hits.csv", "--match=price", "--families=family", "--withhold-families=custodian=counsel"
     )
     small.cluster.run("purge", small.name, "e", "--yes")
-    assert "relatives of purged documents" in small.cluster.refuse(*small.disclosing(receipts, "--accept")[1])
-    package = small.disclose(receipts, "--accept-contents")
+    package = small.disclose(receipts)
     assert words_in(package) == ["list"]
     assert_verdict(package, 4, "with 3 withheld", ["--export", "hits.csv"])
 
@@ -186,17 +181,15 @@ def test_an_earlier_purge_withholds_its_family_unless_privilege_is_included(smal
         small.write(upsert=[sheet])
 
 
-def test_an_earlier_purge_of_unknown_family_stops_a_package(small):
+def test_an_earlier_purge_withholds_the_family_that_it_was_in_whatever_its_id(small):
     def after_purging(id, family):
         small.write(upsert=[{"id": id, "attributes": {"matter": "acme", "family": family}}])
         small.cluster.run("purge", small.name, id, "--yes")
-        return small.disclosing(export(small, f"{id}.csv", "--match=list"), "--accept")[1]
+        return words_in(small.disclose(export(small, f"{id}.csv", "--match=list")))
 
     message = "M-3f9a1c0b7d2e4a6188c01e5b"
-    small.cluster.run(*after_purging(message, message))
-    command = after_purging("ABC-3", "c")
-    assert "relatives of purged documents (1 in all" in small.cluster.refuse(*command)
-    small.cluster.run(*command, "--accept-contents")
+    assert after_purging(message, message) == ["list", "opinion", "annex", "lunch"]
+    assert after_purging("ABC-3", "c") == ["list", "lunch"]
 
 
 def test_a_withheld_value_of_a_deleted_document_withholds_its_family(small):
@@ -363,15 +356,12 @@ def test_a_slip_sheet_does_not_free_the_family_of_a_deleted_document(small):
 def test_a_slip_sheet_says_nothing_of_the_family_of_a_purged_document(small):
     small.cluster.run("purge", small.name, "d", "--yes")
     small.write(upsert=[{"id": "d", "attributes": {"matter": "acme", "family": "d"}}])
-    command = small.disclosing(export(small, "hits.csv", "--match=list"), "--accept")[1]
-    assert "relatives of purged documents" in small.cluster.refuse(*command)
+    assert words_in(small.disclose(export(small, "hits.csv", "--match=list"))) == ["list", "lunch"]
 
 
-def test_a_family_that_was_purged_whole_needs_the_users_word(small):
+def test_a_family_that_was_purged_whole_stops_nothing(small):
     small.cluster.run("purge", small.name, "c", "d", "--yes")
-    command = small.disclosing(export(small, "hits.csv", "--match=list"), "--accept")[1]
-    assert "relatives of purged documents" in small.cluster.refuse(*command)
-    small.cluster.run(*command, "--accept-contents")
+    assert_verdict(small.disclose(export(small, "hits.csv", "--match=list")), 0)
 
 
 def test_an_exports_receipts_have_no_vector_of_a_withheld_example_unasked(cluster):

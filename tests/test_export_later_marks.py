@@ -156,11 +156,9 @@ def test_an_export_says_so_if_a_document_is_replaced_out_of_its_keys_sight_at_it
     key = new_key(cluster, filter={"not": {"eq": {"privileged": True}}})
     is_changed = []
 
-    # The check of later marks begins by reading the schema again.
-    def replace(path, _, answer):
-        if path.endswith("/search"):
-            is_changed.append(False)
-        elif path.endswith(cases.name) and is_changed and not any(is_changed):
+    # The node is asked for its objections after the last page.
+    def replace(path, request, answer):
+        if path.endswith("/search") and request.get("include") and not is_changed:
             is_changed.append(True)
             change(cases, MARK)
             if removal == "purged":
@@ -199,16 +197,15 @@ def test_many_requests_for_countless_versions_keep_a_node_within_its_memory_limi
         assert node.peak_mib() < 256 and statuses <= {413, 429}
 
 
-def test_an_export_says_so_if_a_document_is_hidden_just_while_its_versions_are_listed(cluster, cases):
+def test_an_export_says_so_if_a_document_is_hidden_just_while_it_is_judged(cluster, cases):
     cases.add_attributes({"sealed": "boolean"})
     key = new_key(cluster, filter={"not": {"eq": {"sealed": True}}})
     flags = change(cases, MARK, upsert("redacted"))
-    # The check of later marks reads the schema again, finds the newest snapshot, and asks for the versions.
-    steps = [("/search", None), (cases.name, None), ("/search", True), ("/versions", False)]
+    steps = [True, False]
 
-    def seal(path, _, answer):
-        if steps and path.endswith(steps[0][0]) and (is_sealed := steps.pop(0)[1]) is not None:
-            cases.write(patch=[{"id": "a", "set": {"sealed": is_sealed}}])
+    def seal(path, request, answer):
+        if path.endswith("/objections") or path.endswith("/search") and request.get("include"):
+            cases.write(patch=[{"id": "a", "set": {"sealed": steps.pop(0)}}])
         return answer
 
     headers = {"Authorization": f"Bearer {key.removeprefix('--key=')}"}

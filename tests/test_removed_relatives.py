@@ -85,8 +85,9 @@ def test_a_mark_that_was_taken_back_or_made_later_need_not_count(cluster, mail):
 
 def test_a_key_is_told_of_no_removed_document_that_is_hidden_from_it(cluster, mail):  # noqa: F811
     def found(key):
-        answer = send(cluster, key, f"POST /v1/collections/{mail.name}/removed", {"scope": "acme"})
-        return [(it["id"], it["relatives"]) for it in answer.json()["removed"]]
+        request = {"scope": "acme", "ids": ["b", "d"], "waived": {"hidden_relatives": True}}
+        answer = send(cluster, key, f"POST /v1/collections/{mail.name}/objections", request)
+        return [(*it["holders"], it["ids"]) for it in answer.json()["objections"]]
 
     key = cluster.new_key(mail.name, role="read", filter=UNMARKED)
     mail.write(delete=["a"])
@@ -111,35 +112,10 @@ def test_the_console_stops_until_its_family_is_withheld(visit, cluster, mail, ho
     assert exported_ids(page) == ["d"]
 
 
-@pytest.fixture
-def untraced(cluster):
-    """The purged and privileged a was in the family of b, which is not named after it."""
-    records = [
-        {"family": "F-17", "privileged": True},
-        {"family": "F-17"},
-        {"family": "F-18", "privileged": True},
-    ]
-    cases = collection_of(cluster, KINDS, *(it | {"text": "drive"} for it in records))
+def test_a_purged_document_counts_for_a_family_that_is_not_named_after_it(cluster):
+    records = [{"family": "F-17", "privileged": True}, {"family": "F-17"}, {"family": "F-18"}]
+    cases = collection_of(cluster, KINDS, *records)
     cases.purge(["a"])
-    return cases
-
-
-def test_withholding_families_stops_at_a_purged_document_of_no_known_family(visit, cluster, untraced):  # noqa: F811
-    assert "can't find the families of purged documents" in refusal(cluster, untraced, FAMILIES)
-    assert written(cluster, untraced, FAMILIES, "--released=a") == ["b"]
-    page = visit(cluster, untraced)
-    search(page, words='"drive"')
-    page.click("#export")
-    withhold(page, "Withhold their whole families")
-    expect(page.locator("#export-dialog h2").first).to_have_text("Export 1 document")
-    page.click("#export-jsonl")
-    expect(page.locator("#search-error")).to_contain_text("a, perhaps a relative of a hit, has gone")
-    page.click("#export")
-    page.get_by_label("Export their relatives").check()
-    assert exported_ids(page) == ["b"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
-def test_a_plain_export_stops_at_a_purged_document_of_no_known_family(cluster, untraced):
-    untraced.write(patch=[{"id": "c", "unset": ["privileged"]}])
-    assert lines_beside_an_export(cluster, untraced, "out.jsonl") == []
+    assert "such as a" in refusal(cluster, cases)
+    assert written(cluster, cases, FAMILIES) == ["c"]
+    assert written(cluster, cases, FAMILIES, "--released=a") == ["b", "c"]

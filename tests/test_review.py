@@ -291,21 +291,21 @@ def test_an_export_stops_at_a_marked_document_that_is_deleted_during_its_check(c
     coded.write(patch=[{"id": "c", "set": {"privileged": True}}])
 
     def delete(_, request, answer):
-        if "_id" in json.dumps(request):
+        if '"include"' in json.dumps(request) and '"attributes"' in json.dumps(request):
             coded.write(delete=["c"])
         return answer
 
     with Proxy(cluster, delete) as proxy:
         refusal = cluster.refuse("export", coded.name, *flags, "--url", proxy.url, "-o", "late.jsonl")
-    assert "c has come under" in refusal
+    assert "c has come under" in refusal and not coded.search(filter={"eq": {"_id": "c"}}).hits
 
 
-def test_an_export_says_so_if_a_purge_hides_how_a_document_was_marked(cluster, coded):
+def test_a_purge_hides_no_mark_of_a_document_that_was_deleted_before_it(cluster, coded):
     flags = [PLAIN_TAGS, "--withhold=privileged=true", f"--snapshot={coded.describe()['snapshot']}"]
-    coded.write([{"id": "stray"}])
+    coded.write([{"id": "stray"}], patch=[{"id": "d", "set": {"privileged": True}}])
     coded.write(delete=["d"])
     cluster.run("purge", coded.name, "stray", "--yes")
-    assert "--ignore-later-marks" in cluster.refuse("export", coded.name, *flags, "-o", "late.jsonl")
+    assert "d has come under" in cluster.refuse("export", coded.name, *flags, "-o", "late.jsonl")
     assert exported(cluster, coded, *flags, "--ignore-later-marks") == "acde"
 
 

@@ -28,7 +28,7 @@ mod key;
 mod key_ends;
 mod known_history;
 mod load;
-mod marks;
+mod objections;
 mod passage;
 mod patch;
 mod production;
@@ -82,8 +82,8 @@ pub use key::{KeyBody, KeyList, KeySettings, NewKey};
 pub use key_ends::{KeyEndBody, SealedKeyEnds};
 pub use known_history::{ArchivedPast, KnownHistory, name_digest};
 pub use load::{Difference, LoadRequest, LoadResponse, MessageBody, PurgedCopy, Removal, Unembedded};
-pub use marks::{
-    MarkBody, MarksRequest, MarksResponse, RemovedBody, RemovedCause, RemovedRequest, RemovedResponse,
+pub use objections::{
+    MarkWaiverBody, ObjectionBody, ObjectionsRequest, ObjectionsResponse, ValueBody, WaiversBody,
 };
 pub use passage::{BestPassageBody, PassageBody};
 pub use patch::{ArchivedPatches, PatchBody, PatchRequest, PatchResponse};

@@ -2,8 +2,7 @@
 
 use reqwest::Method;
 use tideline_api::{
-    MarksRequest, MarksResponse, ProductionPage, ProductionRequest, RemovedRequest, RemovedResponse,
-    ScopeHistoryRequest,
+    ObjectionsRequest, ObjectionsResponse, ProductionPage, ProductionRequest, ScopeHistoryRequest,
 };
 
 use crate::{Client, Result, read, send};
@@ -23,11 +22,11 @@ impl Client {
         read(self.request(Method::POST, &["v1", "collections", collection, "production"]).json(request)).await
     }
 
-    pub async fn find_removed(&self, collection: &str, request: &RemovedRequest) -> Result<RemovedResponse> {
-        read(self.request(Method::POST, &["v1", "collections", collection, "removed"]).json(request)).await
-    }
-
-    pub async fn find_marks(&self, collection: &str, request: &MarksRequest) -> Result<MarksResponse> {
-        read(self.request(Method::POST, &["v1", "collections", collection, "marks"]).json(request)).await
+    pub async fn find_objections(
+        &self,
+        collection: &str,
+        request: &ObjectionsRequest,
+    ) -> Result<ObjectionsResponse> {
+        read(self.request(Method::POST, &["v1", "collections", collection, "objections"]).json(request)).await
     }
 }

@@ -50,7 +50,7 @@ export function relativesOf(to, { families }) {
 // These conditions apply after families have been added, so they keep relatives out too.
 export function withholdingsOf(query, layout) {
   const marks = (field) => query.getAll(field).map((key) => ({ ...readMarks(key), fields: [[field, key]] }));
-  const documents = marks("withhold").map(({ filter, label, fields }) => ({ filter: { not: filter }, label: `Withheld: documents marked ${label}`, fields, marked: label }));
+  const documents = marks("withhold").map(({ filter, label, fields }) => ({ filter: { not: filter }, label: `Withheld: ${filter.in?._id ? plural(filter.in._id.length, "named document") : `documents marked ${label}`}`, fields, marked: label }));
   const families = marks("withhold_families").map(({ filter, label, fields }) => ({
     filter: { not: relativesOf(filter, layout) },
     label: `Withheld: families with a document marked ${label}`,
@@ -63,28 +63,6 @@ export function withholdingsOf(query, layout) {
     return { filter: { not: { related: { by, to: { in: { _id: ids } } } } }, label, fields: [["withhold_groups", key]] };
   });
   return [...documents, ...families, ...groups];
-}
-
-// What a receipt's filter withholds, in the same form. A key's own filter is the last part of the whole, and
-// of each `related`. It is taken out, since it would hide the very relative whose mark withholds a family.
-export function withheldBy(filter = {}, forced = toJson(filter.and?.at(-1))) {
-  if (filter.and) return filter.and.flatMap((part) => withheldBy(part, forced));
-  if (filter.not?.or) return filter.not.or.flatMap((not) => withheldBy({ not }, forced));
-  if (!filter.not) return [];
-  // A withheld value reads like any other negation, such as "not yet reviewed". Only the user can tell them apart.
-  if (!filter.not.related) return [{ filter: unconfined(filter, forced), mayWaive: true }];
-  const whole = unconfined(filter, forced);
-  // The groups of withheld hits go by ids, and not by a mark that a hidden document might have.
-  return [{ filter: whole, familiesOf: whole.not.related.to.in?._id ? undefined : "in a way that this search withholds" }];
-}
-
-function unconfined(filter, forced) {
-  const [[kind, inner]] = Object.entries(filter);
-  if (kind === "and" || kind === "or") return { [kind]: inner.map((part) => unconfined(part, forced)) };
-  if (kind === "not") return { not: unconfined(inner, forced) };
-  if (kind !== "related") return filter;
-  const isConfined = inner.to.and?.length === 2 && toJson(inner.to.and[1]) === forced;
-  return { related: { ...inner, to: unconfined(isConfined ? inner.to.and[0] : inner.to, forced) } };
 }
 
 // The first and last day of a year, a month or a day.

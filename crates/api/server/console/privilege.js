@@ -51,6 +51,5 @@ export function readMarks(key) {
   if (!key.startsWith("[")) return { filter: { eq: { [key]: true } }, label: key };
   const [name, ...values] = fromJson(key);
   if (values.length === 0) return { filter: { exists: name }, label: name };
-  const label = name === "_id" ? `after this snapshot (${values.length})` : `${name}: ${values.join(" or ")}`;
-  return { filter: { in: { [name]: values } }, label };
+  return { filter: { in: { [name]: values } }, label: `${name}: ${values.join(" or ")}` };
 }

@@ -5,7 +5,7 @@ import { showCost } from "./cost.js";
 import { button, byId, element, hint, number, oneAtATime, openDialog, plural } from "./dom.js";
 import { askToExport } from "./export.js";
 import { clearFacets, showFacets, showFilters } from "./facets.js";
-import { conditionsOf, withheldBy, withholdingsOf } from "./filters.js";
+import { conditionsOf, withholdingsOf } from "./filters.js";
 import { caption, layoutOf } from "./layout.js";
 import { keptCollection, restoreForm, watchForm } from "./outdated.js";
 import { doubtsAboutValues, hasSetOfHits, plan, windowOf } from "./query.js";
@@ -243,7 +243,7 @@ export async function showRerun(receipts, answer, pages, signal) {
   const isFirstSyntax = !receipt.syntax && receipt.request.includes('"match":');
   const others = receipts.length > 1 ? `. All ${number(receipts.length)} receipts hold, and this is the first` : "";
   const basis = `Rerun of the search made at ${receipt.asked_at}: the same documents, order and scores${others}`;
-  show({ collection: receipt.collection, request, sample, withholdings: withheldBy(request.filter), isRerun: true, isFirstSyntax }, answer, basis);
+  show({ collection: receipt.collection, request, sample, withholdings: [], isRerun: true, isFirstSyntax }, answer, basis);
   describeRerun(receipt.collection, request);
   // The form can't hold every request, so this line says what the receipt's was.
   const { text, vector, filter } = request;

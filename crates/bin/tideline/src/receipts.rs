@@ -41,13 +41,18 @@ pub fn read_receipts(path: &Path) -> Result<Vec<Result<SavedAnswer>>> {
     Ok(receipts)
 }
 
-/// Writes one receipt on each line. The file may hold earlier receipts, but nothing else.
-pub fn save_receipts<'a>(path: &Path, receipts: impl IntoIterator<Item = &'a Receipt>) -> Result<()> {
+/// Fails if the file holds anything but earlier receipts.
+pub fn require_room_for_receipts(path: &Path) -> Result<()> {
     let holds_receipts = || {
         let file = serde_json::Deserializer::from_reader(BufReader::new(File::open(path)?));
         Ok(file.into_iter::<Receipt>().all(|receipt| receipt.is_ok()))
     };
-    require_replaceable(path, "a file of receipts", holds_receipts)?;
+    require_replaceable(path, "a file of receipts", holds_receipts)
+}
+
+/// Writes one receipt on each line.
+pub fn save_receipts<'a>(path: &Path, receipts: impl IntoIterator<Item = &'a Receipt>) -> Result<()> {
+    require_room_for_receipts(path)?;
     let lines = receipts.into_iter().map(|receipt| Ok(serde_json::to_string(receipt)? + "\n"));
     let saved = std::fs::write(path, lines.collect::<Result<String>>()?);
     saved.with_context(|| format!("can't write {}", path.display()))

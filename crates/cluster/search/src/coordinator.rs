@@ -446,7 +446,7 @@ impl<'a> Coordinator<'a> {
         };
         let (answers, held) =
             timed(phase, self.searcher.rounds.run(self.trace, &self.room, Gather::new(plan), work)).await?;
-        if let Task::Lifetimes = task {
+        if let Task::Lifetimes | Task::Sightings(_) = task {
             let bytes: usize = answers.values().map(|bytes| bytes.len()).sum();
             self.keep(self.room.hold(bytes * LIFETIMES_GROWTH)?);
         }

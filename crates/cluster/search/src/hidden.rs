@@ -7,9 +7,7 @@
 //! query, the id or the scope as well, the refusal would say what the hidden document holds.
 
 use tideline_index::View;
-use tideline_model::{
-    DeletedQuery, DocId, Document, Error, ErrorCode, Filter, Grant, LeftOut, Result, ShardId, Snapshot,
-};
+use tideline_model::{DocId, Error, ErrorCode, Filter, Grant, LeftOut, Result, ShardId, Snapshot};
 use tideline_postings::Pacer;
 use tideline_protocol::Task;
 use tideline_runtime::Env;
@@ -32,22 +30,6 @@ impl Searcher {
                 .await?
                 .check_snapshot(Some(grant))
                 .await
-        };
-        self.supervise(&trace, Options::default(), work).await
-    }
-
-    /// See [`View::deleted`]. The filters must be validated.
-    pub async fn deleted(&self, collection: &str, query: DeletedQuery) -> Result<Vec<Document>> {
-        let trace = Trace::default();
-        let work = async {
-            let present = Coordinator::begin(self, &trace, collection, None).await?;
-            let task = Task::Deleted(Box::new(query));
-            Ok(present
-                .gather::<Vec<Document>>(&task, present.every_shard())
-                .await?
-                .into_values()
-                .flatten()
-                .collect())
         };
         self.supervise(&trace, Options::default(), work).await
     }

@@ -25,6 +25,7 @@ mod later_pages;
 mod layout;
 mod left_out;
 mod lookups;
+mod objections;
 mod one_round;
 mod own_frames;
 mod past;

@@ -49,6 +49,11 @@ impl Kin {
         attribute.len() <= LONGEST_NAME && KEPT.is_match(attribute)
     }
 
+    /// Whether this attribute's name suggests that relatives share its value.
+    pub fn is_of_family(attribute: &str) -> bool {
+        Self::is_kept(attribute) && !attribute.to_ascii_lowercase().starts_with("message")
+    }
+
     fn of_each<'a>(values: impl Iterator<Item = (&'a str, &'a Value)>) -> Vec<Self> {
         Vec::from_iter(values.filter_map(|(name, value)| match value {
             Value::Keyword(word) if Self::is_kept(name) => Some(Self::of(name, word)),

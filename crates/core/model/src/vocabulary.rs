@@ -117,7 +117,7 @@ impl Judge {
 }
 
 /// A value as the rules read it: each keyword of a list, or else the value itself.
-pub(crate) fn texts(value: &Value) -> Vec<String> {
+pub fn texts(value: &Value) -> Vec<String> {
     match value {
         Value::Keywords(words) => words.clone(),
         Value::Keyword(text) | Value::Text(text) => vec![text.clone()],
@@ -138,9 +138,19 @@ pub fn mentions_privilege(name: &str) -> bool {
     has_trait(name, "privilege")
 }
 
+/// Whether a value that is or may be a mark says that its document has been redacted.
+pub(crate) fn claims_redaction(name: &str, value: &str) -> bool {
+    has_trait(name, "redaction") || has_trait(value, "redaction")
+}
+
 /// Whether a message shares this attribute's value with its attachments.
 pub fn is_family(name: &str, schema: &Schema) -> bool {
     schema.attributes.get(name) == Some(&AttributeKind::Keyword) && has_trait(name, "family")
+}
+
+/// Whether the attribute groups messages, of which one may be privileged and the next not.
+pub fn is_thread(name: &str) -> bool {
+    has_trait(name, "thread")
 }
 
 /// The families that a purged document may have been in, as far as its id shows. Most are named after their message, and

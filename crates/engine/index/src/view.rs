@@ -244,6 +244,11 @@ impl View {
         })
     }
 
+    /// Whether a purged version may still have its content.
+    pub(crate) fn may_have_unerased(&self) -> bool {
+        purge::any_after(&self.0.segments, self.0.erased_through)
+    }
+
     pub(crate) fn tracing(&self) -> Tracing {
         self.0.key_source.as_ref().map(|source| source()).unwrap_or_default()
     }

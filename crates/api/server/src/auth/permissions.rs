@@ -50,8 +50,8 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         }
         ("POST", route) if is_search(route) => Permission::Collection(AccessRole::Read),
         ("GET", "/v1/collections/{name}")
-        | ("POST", "/v1/collections/{name}/versions" | "/v1/collections/{name}/removed")
-        | ("POST", "/v1/collections/{name}/production" | "/v1/collections/{name}/marks")
+        | ("POST", "/v1/collections/{name}/versions")
+        | ("POST", "/v1/collections/{name}/production" | "/v1/collections/{name}/objections")
         | ("GET", "/v1/collections/{name}/documents/{id}/history")
         | ("GET", "/v1/collections/{name}/document-history")
         | ("GET", "/v1/collections/{name}/documents" | "/v1/collections/{name}/documents/{id}") => {

@@ -34,6 +34,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/console/layout.js", SCRIPT, include_str!("../../console/layout.js")),
     ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
     ("/console/number-keys.js", SCRIPT, include_str!("../../console/number-keys.js")),
+    ("/console/objections.js", SCRIPT, include_str!("../../console/objections.js")),
     ("/console/outdated.js", SCRIPT, include_str!("../../console/outdated.js")),
     ("/console/privilege.js", SCRIPT, include_str!("../../console/privilege.js")),
     ("/console/query.js", SCRIPT, include_str!("../../console/query.js")),

@@ -18,10 +18,9 @@ mod idempotency;
 mod keys;
 mod known_histories;
 mod load;
-mod marks;
+mod objections;
 mod production;
 mod receipts;
-mod removed;
 mod report;
 mod rerun;
 mod rerun_checks;
@@ -109,8 +108,7 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(retention::preview_purge))
         .routes(routes!(retention::place_hold, retention::release_hold))
         .routes(routes!(scopes::history))
-        .routes(routes!(marks::find))
-        .routes(routes!(removed::find))
+        .routes(routes!(objections::find))
         .routes(routes!(production::sign))
         .merge(routes_of_archives())
         .routes(routes!(keys::whoami))

@@ -130,10 +130,11 @@ impl Packer {
         for ((_, change), &is_shown) in history.iter().zip(&shown) {
             change.document().into_iter().for_each(|version| self.contents.note_version(version, is_shown));
         }
-        if history.iter().any(|it| matches!(it.1, Change::Erased { .. })) {
+        let is_unrelated = || self.screen.policy.unrelated.has(id);
+        if history.iter().any(|it| matches!(it.1, Change::Erased { .. })) && !is_unrelated() {
             self.contents.note_purged(id);
         }
-        if self.screen.states.is_purged(history) {
+        if self.screen.states.is_purged(history) && !is_unrelated() {
             self.contents.note_later_purge();
         }
         if shown.contains(&true) {
@@ -360,18 +361,9 @@ impl Packed {
         stretches.find(|(stretch, _)| stretch.contains(&self.index_of(snapshot))).map(|(_, values)| values)
     }
 
-    /// The purged documents whose families are withheld for their sake.
-    pub fn purged_of_withheld_family(&self) -> &BTreeSet<DocId> {
-        &self.packer.screen.of_withheld_family
-    }
-
-    /// The deleted documents whose families are withheld for their sake.
-    pub fn deleted_of_withheld_family(&self) -> BTreeSet<DocId> {
-        self.packer.screen.of_deleted.values().flatten().cloned().collect()
-    }
-
-    pub(super) fn purged_of_unknown_family(&self) -> &BTreeSet<DocId> {
-        &self.packer.screen.of_unknown_family
+    /// Whether it shows any version of this document of the scope.
+    pub fn shows(&self, id: &DocId) -> bool {
+        self.hidden.get(id).is_none_or(|hidden| hidden.record.is_none())
     }
 
     pub(super) fn contents(&self) -> &Contents {

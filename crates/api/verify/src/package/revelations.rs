@@ -30,15 +30,6 @@ impl Revelations {
         }
         let mut contents = lines(packed, |place, entry| contents_of(packed, place, entry));
         contents.extend(lines(packed, |place, _| of_purged(packed, place)));
-        let purged = packed.purged_of_unknown_family();
-        contents.extend(purged.first().map(|id| {
-            format!(
-                "all receipts: perhaps the relatives of purged documents ({} in all, such as {:?}), whose families can't \
-                 be told any more. Name any that remain in --withhold before you accept this",
-                purged.len(),
-                id.as_str()
-            )
-        }));
         Self { usual, contents }
     }
 }
@@ -134,7 +125,12 @@ fn of_purged(packed: &Packed, place: usize) -> Vec<String> {
     let vector = contents.has_ownerless_vector(place).then(|| "a vector that may be that".to_owned());
     let words = contents.ownerless_words(place).into_iter().chain(contents.ownerless_list(place));
     let words = words.map(|words| format!("the search words {words:?}, which may be text"));
-    let line = |what| format!("{what} of a purged document, such as {:?}", id.as_str());
+    let line = |what| {
+        format!(
+            "{what} of a purged document, such as {:?}, unless you name those in --unrelated",
+            id.as_str()
+        )
+    };
     vector.into_iter().chain(words).map(line).collect()
 }
 

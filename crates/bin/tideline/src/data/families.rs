@@ -57,6 +57,11 @@ impl Families {
         Ok(self.conditions(schema)?.into_iter().map(|(_, condition, _)| condition).collect())
     }
 
+    /// Those of `--withhold`, which say that the rest of a marked document's family may go.
+    pub fn alone(&self, schema: &Schema) -> Result<Vec<Condition>> {
+        Condition::parse_each("--withhold", &self.withhold, schema)
+    }
+
     /// Fails if a flag would withhold nothing, or less than it seems to, because of how its value is spelt, or
     /// because the key's filter can hide the member for which a family is to be withheld.
     pub async fn check(&self, values: &Values<'_>) -> Result<()> {

@@ -9,6 +9,7 @@ mod explain;
 mod export;
 mod families;
 mod import;
+mod objections;
 mod patch;
 mod query;
 mod search;
@@ -24,7 +25,7 @@ use tideline_api::{
     VersionsRequest, VersionsResponse,
 };
 use tideline_client::{CollectionBody, Failover};
-use tideline_model::{DocId, ErrorCode, Schema, Snapshot, vocabulary};
+use tideline_model::{ErrorCode, Schema, vocabulary};
 
 use crate::connection::ConnectionArguments;
 
@@ -113,28 +114,6 @@ impl Remote {
 
     async fn versions(&self, request: &VersionsRequest) -> tideline_client::Result<VersionsResponse> {
         self.nodes.with_retries(|node| async move { node.versions(&self.name, request).await }).await
-    }
-
-    /// The versions of those documents that have been deleted or replaced since a snapshot, in lists that each
-    /// come with the ids that they are about. It is `None` if the node is too old to tell.
-    async fn lists_of_versions<'a>(
-        &self,
-        ids: &'a [DocId],
-        since: Snapshot,
-    ) -> tideline_client::Result<Option<Vec<(&'a [DocId], VersionsResponse)>>> {
-        let mut lists = Vec::new();
-        let mut groups = Vec::from_iter(ids.chunks(VersionsRequest::MAX_IDS));
-        while let Some(ids) = groups.pop() {
-            let request = &VersionsRequest { ids: ids.to_vec(), since, ..Default::default() };
-            match self.versions(request).await {
-                Err(failure) if failure.code() == Some(ErrorCode::NotFound) => return Ok(None),
-                Err(failure) if failure.code() == Some(ErrorCode::TooLarge) && ids.len() > 1 => {
-                    groups.extend(ids.chunks(ids.len().div_ceil(2)));
-                }
-                answer => lists.push((ids, answer?)),
-            }
-        }
-        Ok(Some(lists))
     }
 
     async fn key(&self) -> tideline_client::Result<KeyBody> {

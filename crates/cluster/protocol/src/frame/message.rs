@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
+use tideline_model::objections::SightingsQuery;
 use tideline_model::{
     CollectionId, DeletedQuery, Digest, DocId, Error, ExcerptQuery, Filter, Include, Lineage, LivesQuery,
     PastQuery, RankKey, RevisionQuery, Scope, Score, SelfAdmissionQuery, ShardId, ShardQuery, ShardTerms,
@@ -159,6 +160,8 @@ pub enum Task {
     Hashes { by: String, within: Filter, most: u64 },
     /// Answered with a `Document` for each such version.
     Deleted(Box<DeletedQuery>),
+    /// Answered with the `Sightings` of the requested ids, or with the `Relatives` that it seeks. It needs version 8.
+    Sightings(Box<SightingsQuery>),
 }
 
 impl Task {
@@ -174,6 +177,7 @@ impl Task {
             | Task::HiddenSince(_, filter, _) => [Some(filter), None],
             Task::MayHaveDeleted(sought, access) => [Some(sought), Some(access)],
             Task::Deleted(query) => [Some(&query.filter), query.access.as_ref()],
+            Task::Sightings(query) => return query.value_bytes(),
             Task::Terms(asked) => [asked.report.filter.as_ref(), asked.within.as_ref()],
             Task::Tally(query) => [query.filter.as_ref(), None],
             Task::Presence(filter) | Task::Standings(_, filter) => [filter.as_ref(), None],

@@ -50,6 +50,7 @@ impl LeafTask {
             }
             Task::HiddenSince(..)
             | Task::Deleted(_)
+            | Task::Sightings(_)
             | Task::Revisions(_)
             | Task::ScopesToErase
             | Task::SelfAdmitted(_) => self.look_back(view, part, task).await?,

@@ -16,6 +16,10 @@ pub(super) async fn answer(view: View, task: Task, ids: Vec<DocId>, mut pace: Pa
             Ok(encode(&view.hidden_since(earlier, &filter, scope.as_ref(), too_many, &mut pace).await?))
         }
         Task::Deleted(query) => Ok(encode(&view.deleted(&query, &mut pace).await?)),
+        Task::Sightings(query) if query.sought.is_some() => {
+            Ok(encode(&view.relatives(&query, &mut pace).await?))
+        }
+        Task::Sightings(query) => Ok(encode(&view.sightings(&ids, &query, &mut pace).await?)),
         Task::Revisions(query) => {
             let mut pages = Vec::new();
             for id in &ids {

@@ -87,8 +87,7 @@ impl ErasedLives {
         Self::new(end_of, segment.rows.ordinals(Kind::Erased).map(version), Snapshot(u64::MAX))
     }
 
-    /// How many of the versions `snapshot` showed. With a `scope`, only those count that may have been in it.
-    pub fn shown_at(&self, end_of: EndOf, snapshot: Snapshot, scope: Option<&Scope>) -> Result<u64> {
+    fn of_scope(&self, scope: Option<&Scope>) -> impl Iterator<Item = &Lives> {
         let scopes = match scope {
             Some(scope) => {
                 let place = self.by_scope.binary_search_by(|it| it.0.as_ref().cmp(&Some(&scope.value)));
@@ -96,8 +95,18 @@ impl ErasedLives {
             }
             None => &self.by_scope[..],
         };
+        scopes.iter().map(|it| &it.1).chain([&self.unknown])
+    }
+
+    /// Whether any of the versions may have been in the scope.
+    pub fn has_any_in(&self, scope: Option<&Scope>) -> bool {
+        self.of_scope(scope).any(|lives| !lives.ended.is_empty() || !lives.open.is_empty())
+    }
+
+    /// How many of the versions `snapshot` showed. With a `scope`, only those count that may have been in it.
+    pub fn shown_at(&self, end_of: EndOf, snapshot: Snapshot, scope: Option<&Scope>) -> Result<u64> {
         let mut count = 0;
-        for Lives { ended, open } in scopes.iter().map(|it| &it.1).chain([&self.unknown]) {
+        for Lives { ended, open } in self.of_scope(scope) {
             let shown = ended.iter().filter(|(number, end, _)| (*number..*end).contains(&snapshot));
             count += shown.map(|it| u64::from(it.2)).sum::<u64>();
             for (id, number) in open.iter().filter(|it| it.1 <= snapshot) {

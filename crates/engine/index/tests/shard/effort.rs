@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use tideline_index::{Settings, ShardStore, View, prepare};
+use tideline_model::objections::SightingsQuery;
 use tideline_model::{
-    Change, Document, Error, ErrorCode, Expandable, Filter, Match, Pacer, Pattern, Result, Room, Schema,
-    Snapshot, TallyColumn, TallyQuery, TallySelection, TallySource, Value, run_steps,
+    AttributeKind, Change, Document, Error, ErrorCode, Expandable, Filter, Match, Pacer, Pattern, Result,
+    Room, Schema, Snapshot, TallyColumn, TallyQuery, TallySelection, TallySource, Tracing, Value, run_steps,
 };
 use tideline_runtime::{ByteAccount, MemoryDisk};
 
@@ -125,4 +126,57 @@ fn the_sets_that_conditions_with_match_keep_are_reserved() {
     let filter = Filter::Or(vec![Filter::And(vec![note, matching("the")]); 1000]);
     assert_eq!(passing(&view, filter.clone(), MIB), Err(ErrorCode::Overloaded));
     assert_eq!(passing(&view, filter, 4 * MIB), Ok(10_000));
+}
+
+/// The steps that it takes to find the relatives of the family `own`, beside so many erased documents of other families, and
+/// so many versions of one id in `replaced`.
+fn steps_for_relatives(purged: usize, (versions, replaced): (u64, &str)) -> usize {
+    let kinds = [("family".into(), AttributeKind::Keyword), ("privileged".into(), AttributeKind::Boolean)];
+    let schema = Schema { attributes: kinds.into(), ..Schema::default() };
+    let disk = Arc::new(MemoryDisk::default());
+    let shard = ShardStore::open(disk, FOLDER, schema.clone(), Settings::default()).unwrap();
+    shard.take_scope_keys_from(Arc::new(|| Tracing { keys: None, keeps_kin: true }));
+    let upsert = |id: &str, family: &str| {
+        let attributes =
+            [("family".into(), Value::Keyword(family.into())), ("privileged".into(), Value::Boolean(true))];
+        Change::Upsert(Document { id: id.into(), attributes: attributes.into(), ..Document::default() })
+    };
+    let ids = Vec::from_iter((0..=purged).map(|number| number.to_string()));
+    let first = ids.iter().map(|id| upsert(id, id)).chain([upsert("message", "own")]).collect();
+    let purges = ids.iter().map(|id| Change::Purge(id.as_str().into())).collect();
+    let again = (0..versions).map(|_| vec![upsert("status", replaced)]);
+    for (number, changes) in (1..).zip([first, purges].into_iter().chain(again)) {
+        shard.apply(Snapshot(number), prepare(&schema, &changes)).unwrap();
+    }
+    let last = Snapshot(2 + versions);
+    shard.checkpoint().unwrap();
+    while shard.erased_through() < last {
+        shard.erase_once().unwrap();
+    }
+    let query = SightingsQuery {
+        schema,
+        scope: None,
+        snapshots: vec![last],
+        through: last,
+        access: None,
+        is_filtered: false,
+        families: [("family".into(), true)].into(),
+        tests: Vec::new(),
+        sought: Some([("family".into(), ["own".into()].into())].into()),
+    };
+    let steps = Cell::new(0);
+    let never = || steps.replace(steps.get() + 1) == usize::MAX;
+    let found = run_steps(shard.view(last).relatives(&query, &mut Pacer::default()), &never).unwrap();
+    assert_eq!(
+        (found.members.len(), found.purged.len(), found.untraced.len()),
+        (1 + usize::from(replaced == "own"), 0, 0)
+    );
+    steps.get()
+}
+
+#[test]
+fn the_work_for_a_family_follows_its_own_past_and_no_other() {
+    assert!(steps_for_relatives(20_000, (2000, "other")) <= steps_for_relatives(0, (1, "other")) + 1);
+    let [some, twice] = [1000, 2000].map(|versions| steps_for_relatives(0, (versions, "own")));
+    assert!(some > 10 && twice <= 2 * some + 2, "{some} and {twice} steps");
 }

@@ -2,6 +2,8 @@
 //! its name only once the package has been verified.
 
 mod answers;
+mod clearance;
+mod exclusions;
 mod histories;
 mod policy;
 
@@ -14,16 +16,17 @@ use anyhow::{Context, Result, bail, ensure};
 use tempfile::TempDir;
 use tideline_api::{FilterBody, Receipt, SearchRequest};
 use tideline_archive::{Identities, Recipients};
+use tideline_model::objections::Cause;
 use tideline_model::scope_chain::sha256;
 use tideline_model::{DocId, Schema, Scope};
 use tideline_verify::Undecided;
 use tideline_verify::package::{self, Histories, MANIFEST, Manifest, Packed, Packer, Revelations};
 use tokio::task::block_in_place;
 
+use self::clearance::Clearance;
 use self::histories::{SealedScope, SplitEnded};
-use self::policy::{NOTHING, PolicyArguments};
+use self::policy::PolicyArguments;
 use super::Remote;
-use super::export::privilege;
 use crate::connection::ConnectionArguments;
 use crate::receipts::{ENCRYPTED, read_package_file, read_receipts};
 
@@ -75,30 +78,30 @@ async fn disclose(arguments: &Arguments) -> Result<()> {
     let scope = schema.validate_scope(Some(scope))?.expect("it was given");
     let chains = seal.decode_scope_chains()?.context(OTHER_HISTORY)?;
     let exclusions = policy.exclusions(&receipts, &schema)?;
-    let (policy, doubts) = policy.policy(remote, &schema, &scope, &chains, &exclusions).await?;
+    let (mut policy, question) =
+        policy.policy(remote, &schema, &scope, &chains, (&receipts, &exclusions)).await?;
     let histories = SealedScope { remote, seal: &seal, scope: &scope };
+    let clearance = Clearance::new(&histories, question, &mut policy).await?;
     let settings = ((*chains.keys).clone(), schema.clone(), scope.clone());
     let packer =
         block_in_place(|| Packer::new(settings, policy, receipts.clone(), confirmation, &histories))?;
     let (packed, spared) = pack(packer, &receipts, &histories, &draft).await?;
-    arguments.policy.refuse_marked_relatives(remote, &receipts, &scope, &spared).await?;
-    privilege::refuse(&doubts.lock().expect("a panic ends the process"), NOTHING, false)?;
+    let clearance = clearance.narrowed(&packed, spared);
     let withheld = receipts.iter().map(|receipt| packed.withheld_at(receipt.snapshot)).max().unwrap_or(0);
     let revealed = Revelations::of(&packed);
-    let purged = packed.purged_of_withheld_family().first().cloned();
-    let deleted = packed.deleted_of_withheld_family().pop_first();
     let manifest = block_in_place(|| draft.finish(packed))?;
+    clearance.check(remote).await?;
     let accepted = arguments.accept(revealed)?;
     draft.persist(output)?;
     print_summary(&manifest, &schema, output, withheld);
-    if let Some(id) = purged.filter(|_| withheld > 0) {
+    if let Some(id) = clearance.gone(Cause::PurgedRelative) {
         println!(
-            "Withheld unless a search returned them: the relatives of purged documents, such as {id}, which may have been privileged"
+            "Withheld unless you name them in --released: the relatives of purged documents, such as {id}, which may have been privileged"
         );
     }
-    if let Some(id) = deleted.filter(|_| withheld > 0) {
+    if let Some(id) = clearance.gone(Cause::RemovedRelative) {
         println!(
-            "Withheld unless you name it in --released: the relatives of each document that was deleted with a mark, such as {id}"
+            "Withheld unless you name it in --released: the relatives of each document that was replaced or deleted with a mark, such as {id}"
         );
     }
     for condition in exclusions.filters.keys() {
@@ -156,7 +159,7 @@ fn scope_of(receipt: &Receipt) -> Result<Scope> {
     receipt.check()?;
     receipt.require_chain()?;
     let scope = if receipt.kind.is_none() { receipt.search()?.scope } else { receipt.report()?.1.scope };
-    let scope = scope.context("its request has no scope, so only a whole archive can verify it")?;
+    let scope = scope.context("its request has no scope, so only a whole archive can verify it. A package needs a collection with `cluster_by`, and searches with --scope")?;
     ensure!(
         receipt.scope_root.is_some(),
         "its scope had no hash chains for that snapshot when it was issued, so only a whole archive can verify it"
@@ -279,10 +282,16 @@ impl Draft {
             syncing.join().expect("a panic ends the process").context("can't write the package").and(verdicts)
         })?;
         for (verdict, number) in verdicts.into_iter().zip(1..) {
-            if let Some(error) = verdict.err().filter(|error| !error.is::<Undecided>()) {
-                bail!(
+            match verdict {
+                Ok(_) => {}
+                Err(error) if error.is::<Undecided>() => {
+                    eprintln!(
+                        "warning: `tideline verify` will say NOT VERIFIED of receipt {number}: {error:#}"
+                    )
+                }
+                Err(error) => bail!(
                     "nothing was written, because receipt {number} would not verify: {error:#}. Perhaps {OTHER_HISTORY}"
-                );
+                ),
             }
         }
         Ok(manifest)

@@ -1,28 +1,21 @@
 //! The flags that choose what a package withholds.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use tideline_api::{Attribute, FilterBody, Receipt, RemovedCause, RemovedRequest};
+use tideline_api::{ObjectionsRequest, Receipt};
+use tideline_model::objections::Named;
 use tideline_model::scope_chain::{ScopeChains, ScopeId};
-use tideline_model::{DocId, Document, Filter, Schema, Scope, Value};
+use tideline_model::{Filter, Schema, Scope};
 use tideline_verify::package::Policy;
 
+use super::exclusions::Exclusions;
 use crate::data::Remote;
 use crate::data::condition::{Condition, unknown_attribute};
-use crate::data::export::exclusions::{Exclusions, filter_of};
-use crate::data::export::marked_relatives::Leaving;
-use crate::data::export::privilege::{Mark, Marks, PrivilegeArguments};
-use crate::data::export::removed_relatives::Released;
 use crate::data::families::family_attributes;
+use crate::data::objections::WaiverArguments;
 use crate::data::values::{Absent, Values};
-use crate::data::vocabulary::{Verdict, is_metadata};
-
-pub const NOTHING: &str = "nothing was written";
-
-/// The documents that a package would show, although they have values that may be marks of privilege.
-pub type Doubts = Arc<Mutex<BTreeMap<DocId, Vec<Mark>>>>;
+use crate::data::vocabulary::is_metadata;
 
 #[derive(clap::Args)]
 pub struct PolicyArguments {
@@ -33,7 +26,8 @@ pub struct PolicyArguments {
     /// Also withhold these attributes
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     omit: Vec<String>,
-    /// Also withhold the documents that meet this condition, such as tags=confidential. May be repeated
+    /// Also withhold the documents that meet this condition, such as tags=confidential. If it names a mark of privilege,
+    /// the relatives that a search returned are disclosed. May be repeated
     #[arg(long, value_name = "CONDITION")]
     withhold: Vec<String>,
     // Gains: the other side can see that those documents were rightly excluded; there is nothing to measure. Off because
@@ -43,9 +37,7 @@ pub struct PolicyArguments {
     #[arg(long)]
     include_excluded: bool,
     #[command(flatten)]
-    released: Released,
-    #[command(flatten)]
-    privilege: PrivilegeArguments,
+    waivers: WaiverArguments,
 }
 
 impl PolicyArguments {
@@ -55,15 +47,15 @@ impl PolicyArguments {
         Ok(exclusions)
     }
 
-    /// The doubts are filled in as the policy is applied.
+    /// What the flags and the receipts withhold, and the question about all else. No receipt waives anything.
     pub async fn policy(
         &self,
         remote: &Remote,
         schema: &Schema,
         scope: &Scope,
         chains: &ScopeChains,
-        exclusions: &Exclusions,
-    ) -> Result<(Policy, Doubts)> {
+        (receipts, exclusions): (&[Receipt], &Exclusions),
+    ) -> Result<(Policy, ObjectionsRequest)> {
         let attributes = self.attributes(schema, scope, chains)?;
         let values = Values {
             remote,
@@ -75,53 +67,22 @@ impl PolicyArguments {
         let mut filters = Vec::from_iter(exclusions.filters.values().cloned());
         for condition in &conditions {
             values.check(condition).await.context("--withhold")?;
-            filters.push(filter_of(condition.filter()?, schema)?);
+            filters.push(condition.filter()?.validated(schema)?);
         }
-        let mut marks = self.privilege.marks(schema)?;
-        marks.explain_withheld(&conditions);
+        let mut waived = self.waivers.waivers(&conditions, schema)?;
+        waived.alone = conditions.iter().map(Condition::filter).collect::<Result<_>>()?;
         let families =
             BTreeSet::from_iter(family_attributes(schema).chain(exclusions.families.iter().cloned()));
-        let with_family = |by: &String| FilterBody::from(&Filter::related(by, Filter::Or(filters.clone())));
-        let request = RemovedRequest {
-            scope: values.scope.clone(),
-            withheld: families.iter().filter(|_| !filters.is_empty()).map(with_family).collect(),
-            families: Some(families.iter().cloned().collect()),
-            ..RemovedRequest::default()
+        let (filter, unrelated) = (Filter::Or(filters), Named(waived.unrelated.clone()));
+        let question = ObjectionsRequest {
+            scope: values.scope,
+            snapshots: receipts.iter().map(|receipt| receipt.snapshot).collect(),
+            families: families.iter().cloned().collect(),
+            waived,
+            ..ObjectionsRequest::default()
         };
-        let removed = self.released.find_others(remote, &request, &marks).await?;
-        let deleted = removed.iter().filter(|it| !matches!(it.cause, RemovedCause::Purged { .. }));
-        let deleted = deleted.map(|it| (it.id.clone(), it.by.clone(), it.family.clone())).collect();
-        let (marks, doubts) = (Arc::new(marks), Doubts::default());
-        let on_shown = Box::new(doubt_collector(marks.clone(), doubts.clone()));
-        let is_mark = Box::new(move |name: &str, value: &Value| {
-            marks_in(&marks, name, value).iter().any(|mark| mark.verdict == Verdict::Privileged)
-        });
-        let (filter, suspects_earlier_purges) = (Filter::Or(filters), !self.privilege.include_privileged);
-        Ok((
-            Policy { attributes, filter, is_mark, families, suspects_earlier_purges, deleted, on_shown },
-            doubts,
-        ))
-    }
-
-    /// A package shows what its searches `returned`, whatever their families, so those must be fit for an export.
-    pub async fn refuse_marked_relatives(
-        &self,
-        remote: &Remote,
-        receipts: &[Receipt],
-        scope: &Scope,
-        returned: &BTreeSet<DocId>,
-    ) -> Result<()> {
-        let schema = &remote.schema;
-        let excluded = Exclusions::of(receipts, schema)?.filters;
-        let mut withheld = Vec::from_iter(excluded.values().map(FilterBody::from));
-        for condition in Condition::parse_each("--withhold", &self.withhold, schema)? {
-            withheld.push(condition.filter()?);
-        }
-        let (scope, marks) = (Some(scope.value.clone().into()), self.privilege.marks(schema)?);
-        let leaving = Leaving { documents: returned, scope: &scope, not_family: None, withheld };
-        leaving.refuse_marked_relatives(remote, &marks, None, NOTHING).await?;
-        let request = RemovedRequest { withheld: leaving.withheld, scope, ..RemovedRequest::default() };
-        self.released.find_others(remote, &request, &marks).await?.refuse(returned, NOTHING)
+        let (withheld, relatives) = Default::default();
+        Ok((Policy { attributes, filter, families, withheld, relatives, unrelated }, question))
     }
 
     fn attributes(&self, schema: &Schema, scope: &Scope, chains: &ScopeChains) -> Result<BTreeSet<String>> {
@@ -137,24 +98,5 @@ impl PolicyArguments {
             self.with_attributes.contains(name) || is_metadata(name, schema) && !is_patched(name)
         });
         Ok(attributes.cloned().collect())
-    }
-}
-
-fn marks_in(marks: &Marks, name: &str, value: &Value) -> Vec<Mark> {
-    if marks.can_be_in(name) { marks.in_value(name, &Attribute::from(value.clone())) } else { Vec::new() }
-}
-
-fn doubt_collector(marks: Arc<Marks>, doubts: Doubts) -> impl Fn(&Document) {
-    move |shown| {
-        let found =
-            Vec::from_iter(shown.attributes.iter().flat_map(|(name, value)| marks_in(&marks, name, value)));
-        if !found.is_empty() {
-            doubts
-                .lock()
-                .expect("a panic ends the process")
-                .entry(shown.id.clone())
-                .or_default()
-                .extend(found);
-        }
     }
 }

@@ -47,7 +47,7 @@ impl Content {
         Columns { attributes, text, vectors, is_ranked, may_change }
     }
 
-    /// The parts of each document to fetch. Its marks may be in any attribute, so all of those are needed.
+    /// The parts of each document to fetch.
     pub fn included(&self) -> Vec<Included> {
         let parts = [
             (true, Included::Attributes),

@@ -1,16 +1,11 @@
 //! `tideline export`, which reads all hits of a search page by page and writes them to a file. The
 //! file gets its final name only once it holds as many hits as the search counted.
 
+mod clearance;
 mod content;
-pub(super) mod exclusions;
-mod later_marks;
-pub(super) mod marked_relatives;
-pub(super) mod privilege;
 mod relatives;
-pub(super) mod removed_relatives;
 mod signed_list;
 
-use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -19,22 +14,18 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 use tideline_api::{Attribute, ProductionRequest, SearchRequest, SearchResponse, VectorEncoding};
 use tideline_files::{Columns, Writer};
-use tideline_model::{DocId, ErrorCode, Schema, Search, Snapshot};
+use tideline_model::{DocId, ErrorCode, Search, Snapshot};
 
+use self::clearance::{Clearance, Orphans};
 use self::content::{Chosen, Content};
-use self::exclusions::excludes_any;
-use self::later_marks::Exported;
-use self::marked_relatives::Leaving;
-use self::privilege::{Mark, Marks, PrivilegeArguments};
-use self::removed_relatives::{Released, RemovedRelatives};
 use super::Remote;
-use super::condition::Condition;
-use super::families::family_attributes;
+use super::condition::all_of;
+use super::objections::WaiverArguments;
 use super::query::{PreparedSearch, QueryArguments};
 use super::values::Absent;
 use super::window::Cut;
 use crate::connection::ConnectionArguments;
-use crate::receipts::{SIGNED_LIST, sha256_of_file};
+use crate::receipts::{SIGNED_LIST, require_room_for_receipts, sha256_of_file};
 use crate::table::{print_json, progress_bar};
 
 #[derive(clap::Args)]
@@ -58,9 +49,7 @@ pub struct Arguments {
 #[derive(clap::Args)]
 struct Options {
     #[command(flatten)]
-    privilege: PrivilegeArguments,
-    #[command(flatten)]
-    released: Released,
+    waivers: WaiverArguments,
     // Gains: whole families, whatever their marks; there is nothing to measure. Off because it can hand over
     // a privileged relative. Turn it on if you have decided to produce those too. See journal/productions.md.
     /// With --families: also export relatives that are marked as privileged, or that a --where excludes
@@ -73,6 +62,11 @@ struct Options {
     /// snapshot that is exported
     #[arg(long)]
     ignore_later_marks: bool,
+    // Gains: a reviewer with a filter can export documents that have families; there is nothing to measure. Off because
+    // the filter may hide a privileged relative. Turn it on for a file that stays with you. See journal/one-judge.md.
+    /// With a key that has a filter: export documents although their hidden relatives can't be checked
+    #[arg(long)]
+    ignore_hidden_relatives: bool,
     // Gains: a confined key can export an old snapshot beside reviewers; there is nothing to measure. Off because the key
     // can't learn whether a match is then missing. Turn it on if what it may still see is enough. See
     // journal/second-snapshot.md.
@@ -94,125 +88,97 @@ struct Options {
     json: bool,
 }
 
-const NOTHING: &str = "nothing was exported";
+const HIDDEN_SINCE: &str = "nothing was exported, because some of the matches have been hidden from this key meanwhile. Export again";
+const RECEIPTS: &str = "receipts.jsonl";
 const SORT_IN_RECEIPTS: &str = "nothing was exported, because the receipt of each later page would hold a value of the \
     omitted attribute. Sort by another, or give a --page-size that takes all matches at once";
-const RECEIPTS_TELL: &str = "nothing was exported, because the receipts would tell of documents that are kept back: they hold \
-    the search's words or vector, and statistics of all documents. Give --receipts FILE in a place that you won't hand over. \
-    `tideline disclose` makes a proof for the other side";
 
 pub async fn run(
     Arguments { collection, query, output, content, options, connection }: Arguments,
 ) -> Result<()> {
-    let receipts = options.receipts.clone().unwrap_or_else(|| output.with_added_extension("receipts.jsonl"));
-    ensure!(receipts != output, "--receipts: it must be another file than the export");
+    let receipts = options.receipts.clone().unwrap_or_else(|| output.with_added_extension(RECEIPTS));
+    check_names(&output, options.receipts.as_deref())?;
     let remote = Remote::open(&connection, &collection).await?;
     let Chosen { attributes, unnamed } = content.choose(&remote.schema)?;
-    let conditions = query.scope.conditions(&remote.schema)?;
-    let withholding = query.families.withholding(&remote.schema)?;
+    let excluding =
+        if options.all_relatives { Vec::new() } else { query.scope.conditions(&remote.schema)? };
     // A file with all of the reviewers' work is not for the other side, and shows those values itself.
     let shown = Vec::from_iter(attributes.iter().filter(|_| content.all_attributes).map(|it| it.0.clone()));
-    let family = query.families.by.clone();
-    let marks_in = |schema: &Schema| {
-        let mut marks = options.privilege.marks(schema)?;
-        marks.waive_decided(&conditions, &withholding)?;
-        shown.iter().chain(&family).for_each(|name| marks.explain(name));
-        anyhow::Ok(marks)
-    };
-    let marks = marks_in(&remote.schema)?;
-    let withheld = query.families.withheld(&remote.schema)?;
-    let (has_families, example) = (family.is_some(), query.like.clone().map(DocId::from));
+    let clearance = Clearance::new(&remote, &query, &options, &shown)?;
+    let (has_families, example) = (query.families.by.is_some(), query.like.clone().map(DocId::from));
     let may_skip = options.skip_hidden || query.scope.snapshot.is_none();
     let PreparedSearch { mut request, before_families } = query.prepare(&remote, Absent::Refuse).await?;
-    let not_family = family.clone().filter(|_| options.all_relatives);
-    let filters = Vec::from_iter(withheld.iter().map(|(_, filter)| filter.clone()));
-    let removed = RemovedRelatives::new(&remote, &options, &marks, &filters, &not_family);
-    let for_removed = removed.withhold_from(&mut request).await?;
-    let excluding = if options.all_relatives { &[][..] } else { &conditions };
-    let relatives = match before_families.clone() {
-        Some(found) => relatives::check(&remote, &mut request, found, excluding).await?,
-        None => 0,
-    };
-    let cut = Cut::of(&remote, &mut request).await?;
-    cut.iter().try_for_each(|cut| check_window(cut, &request, options.limit))?;
-
     let is_ranked = request.text.is_some() || request.vector.is_some();
-    let tells_of_others = is_ranked && keeps_back(&request, &conditions, &remote.schema)?;
-    ensure!(options.receipts.is_some() || !tells_of_others, RECEIPTS_TELL);
+    if is_ranked && options.receipts.is_none() {
+        clearance.check_receipts(&request).await?;
+    }
     let columns = content.columns(attributes, is_ranked);
-    request.include = content.included();
-    request.vector_encoding = content.with_vectors.then_some(VectorEncoding::Base64);
-    // Under rank fusion `k` may not exceed the window, and widening the window would change the ranking.
-    let page_size = options.page_size.min(request.fusion_window().unwrap_or(u32::MAX));
-    let pages = Pages { page_size, remote: &remote, request: request.clone(), may_skip };
-    let begin = || Draft::new(&output, &receipts, columns.clone(), &request);
-    let (draft, mut marked, totals) = draft_all(pages, begin, &marks, options.limit, has_families).await?;
-
-    let documents = draft.ids.iter().cloned().collect();
-    let exported = Exported { documents, scope: request.scope, snapshot: totals.snapshot };
-    if let Some(found) = before_families.filter(|_| options.all_relatives) {
-        let hits = exported.passing(&remote, marked.keys().cloned().collect(), &found).await?;
-        marked.retain(|id, _| hits.contains(id));
-    }
-    privilege::refuse(&marked, NOTHING, has_families || family_attributes(&remote.schema).count() > 0)?;
-    let Exported { documents, scope, .. } = &exported;
-    let leaving = Leaving { documents, scope, not_family, withheld: filters };
-    if !options.ignore_later_marks {
-        let check = async {
-            let remote = Remote::open(&connection, &collection).await?;
-            let marks = marks_in(&remote.schema)?;
-            later_marks::check(&remote, &exported, withheld.clone(), &marks).await?;
-            leaving.refuse_marked_relatives(&remote, &marks, None, NOTHING).await
+    let (own_hits, mut for_removed) = (before_families.as_ref().filter(|_| options.all_relatives), None);
+    loop {
+        let relatives = match before_families.clone() {
+            Some(found) => relatives::check(&remote, &mut request, found, &excluding).await?,
+            None => 0,
         };
-        unless_stopped(check).await?;
+        let cut = Cut::of(&remote, &mut request).await?;
+        cut.iter().try_for_each(|cut| check_window(cut, &request, options.limit))?;
+        let pages = Pages::new(&remote, &request, &content, options.page_size, may_skip);
+        let begin = || Draft::new(&output, &receipts, columns.clone(), &request);
+        let (draft, totals) = draft_all(pages, begin, options.limit, has_families).await?;
+
+        let orphans =
+            unless_stopped(clearance.check(&request, (&draft.ids, totals.snapshot), own_hits)).await?;
+        if let Some(Orphans { filter, member }) = orphans {
+            request.filter = all_of(request.filter.take().into_iter().chain([filter]).collect());
+            (request.snapshot, for_removed) = (Some(totals.snapshot), Some(member));
+            continue;
+        }
+        if options.receipts.is_none() && example.as_ref().is_some_and(|id| !draft.ids.contains(id)) {
+            return clearance.refuse_receipts();
+        }
+        let signed_list =
+            unless_stopped(draft.persist(&remote, &receipts, request.scope, totals.snapshot)).await?;
+        return Summary { totals, cut, relatives, for_removed, unnamed, output, receipts, signed_list }
+            .print(options.json);
     }
-    let then = Some(exported.snapshot);
-    unless_stopped(leaving.refuse_marked_relatives(&remote, &marks, then, NOTHING)).await?;
-    unless_stopped(removed.refuse(&exported)).await?;
-    let lacks_example = example.is_some_and(|id| !exported.documents.contains(&id));
-    ensure!(options.receipts.is_some() || !lacks_example, RECEIPTS_TELL);
-    unless_stopped(exported.require_still_shown(&remote)).await?;
-    let signed_list =
-        unless_stopped(draft.persist(&remote, &receipts, exported.scope, exported.snapshot)).await?;
-    Summary { totals, cut, relatives, for_removed, unnamed, output, receipts, signed_list }
-        .print(options.json)
 }
 
-/// `privileged=false` keeps documents back as surely as a negation does.
-fn keeps_back(request: &SearchRequest, conditions: &[Condition], schema: &Schema) -> Result<bool> {
-    let tests_privilege = conditions.iter().any(|it| super::vocabulary::mentions_privilege(&it.name));
-    Ok(tests_privilege || excludes_any(request.filter.clone(), schema)?)
+/// The files get their names one after another at the end, so whatever would stop one of them must stop the export first.
+fn check_names(output: &Path, receipts: Option<&Path>) -> Result<()> {
+    let own = [output.to_owned(), output.with_added_extension(SIGNED_LIST)];
+    let beside = output.with_added_extension(RECEIPTS);
+    for path in own.iter().chain([&beside]).map(PathBuf::as_path).chain(receipts) {
+        let is_folder = path.is_dir() || path.as_os_str().as_encoded_bytes().ends_with(b"/");
+        ensure!(!is_folder, "{} is a folder, where the export would write a file", path.display());
+    }
+    let Some(receipts) = receipts else { return Ok(()) };
+    let place = |path: &Path| Some(folder_of(path).canonicalize().ok()?.join(path.file_name()?));
+    let is_own = own.iter().any(|it| place(it).is_some() && place(it) == place(receipts));
+    ensure!(!is_own, "--receipts: it must be another file than the export and its signed list");
+    require_room_for_receipts(receipts).context("--receipts")
 }
 
-/// Reads all pages into a draft, and notes the marks of their hits.
+/// Reads all pages into a draft.
 async fn draft_all<'a>(
     mut pages: Pages<'_>,
     begin: impl Fn() -> Result<Draft<'a>>,
-    marks: &Marks,
     limit: Option<u64>,
     has_families: bool,
-) -> Result<(Draft<'a>, BTreeMap<DocId, Vec<Mark>>, Totals)> {
+) -> Result<(Draft<'a>, Totals)> {
     loop {
-        let (mut draft, mut marked) = (begin()?, BTreeMap::new());
-        let keep = |page: &mut SearchResponse| {
-            marked.extend(
-                page.hits.iter().map(|hit| (hit.id.clone(), marks.on(hit))).filter(|it| !it.1.is_empty()),
-            );
-            draft.append(page)
-        };
-        match unless_stopped(pages.clone().read(limit.unwrap_or(u64::MAX), keep)).await {
+        let mut draft = begin()?;
+        match unless_stopped(pages.clone().read(limit.unwrap_or(u64::MAX), |page| draft.append(page))).await {
             // A colleague's mark can change the families between two pages, so they are read again as a single page.
             Err(error) if has_families && is_due_to_a_mark(&error) && pages.page_size < Search::MAX_K => {
                 pages.page_size = Search::MAX_K
             }
-            outcome => return Ok((draft, marked, outcome?)),
+            outcome => return Ok((draft, outcome?)),
         }
     }
 }
 
 fn is_due_to_a_mark(error: &anyhow::Error) -> bool {
     error.downcast_ref().and_then(tideline_client::Failure::code) == Some(ErrorCode::Forbidden)
-        || error.downcast_ref() == Some(&later_marks::HIDDEN_SINCE)
+        || error.downcast_ref() == Some(&HIDDEN_SINCE)
 }
 
 /// An export's two files, under temporary names.
@@ -257,7 +223,7 @@ impl<'a> Draft<'a> {
         receipts_path: &Path,
         scope: Option<Attribute>,
         snapshot: Snapshot,
-    ) -> Result<Option<PathBuf>> {
+    ) -> Result<PathBuf> {
         let list_path = self.output.with_added_extension(SIGNED_LIST);
         let (written, list) = (self.writer.close()?, draft_of(self.output)?);
         let file = Some(sha256_of_file(self.file.path())?.to_string());
@@ -269,19 +235,22 @@ impl<'a> Draft<'a> {
             previous: None,
             file,
         };
-        let is_signed = signed_list::write(remote, whole, &list)
+        signed_list::write(remote, whole, &list)
             .await
             .context("nothing was exported, because its list was not signed")?;
         written.persist()?;
-        if is_signed {
-            list.persist(&list_path)?.sync_all()?;
+        list.persist(&list_path)?.sync_all()?;
+        // Those of an earlier export would be handed over as this one's.
+        let beside = self.output.with_added_extension(RECEIPTS);
+        if beside.exists() {
+            std::fs::remove_file(&beside).with_context(|| format!("can't remove {}", beside.display()))?;
         }
         self.receipts.as_file().sync_all()?;
         self.receipts.persist(receipts_path)?;
         tideline_launcher::sync_name(receipts_path)?;
         self.file.persist(self.output)?;
         tideline_launcher::sync_name(self.output)?;
-        Ok(is_signed.then_some(list_path))
+        Ok(list_path)
     }
 }
 
@@ -294,7 +263,7 @@ struct Summary {
     unnamed: Vec<String>,
     output: PathBuf,
     receipts: PathBuf,
-    signed_list: Option<PathBuf>,
+    signed_list: PathBuf,
 }
 
 impl Summary {
@@ -335,14 +304,11 @@ impl Summary {
         }
         if let Some(id) = for_removed {
             println!(
-                "Withheld unless you name it in --released: the relatives of a deleted or purged document, such as {id}"
+                "Withheld unless you name it in --released: the relatives of a deleted, replaced or purged document, such as {id}"
             );
         }
         println!("The receipts are in {}", receipts.display());
-        match signed_list {
-            Some(path) => println!("The signed list is in {}", path.display()),
-            None => println!("There is no signed list, since the node is of an earlier release"),
-        }
+        println!("The signed list is in {}", signed_list.display());
         Ok(())
     }
 }
@@ -357,9 +323,12 @@ async fn unless_stopped<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 /// Creates a temporary file beside `path`. Only its owner can read it, and it is deleted unless it
 /// is persisted.
 fn draft_of(path: &Path) -> Result<NamedTempFile> {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let draft = NamedTempFile::with_suffix_in(".partial", folder);
+    let draft = NamedTempFile::with_suffix_in(".partial", folder_of(path));
     draft.with_context(|| format!("can't write {}", path.display()))
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 /// Fails if rank fusion would leave out matches that the user has asked for. Naming the fusion asks for its window.
@@ -394,7 +363,25 @@ struct Totals {
     hits: u64,
 }
 
-impl Pages<'_> {
+impl<'a> Pages<'a> {
+    fn new(
+        remote: &'a Remote,
+        search: &SearchRequest,
+        content: &Content,
+        page_size: u32,
+        may_skip: bool,
+    ) -> Self {
+        let vector_encoding = content.with_vectors.then_some(VectorEncoding::Base64);
+        let request = SearchRequest { include: content.included(), vector_encoding, ..search.clone() };
+        // Under rank fusion `k` may not exceed the window, and widening the window would change the ranking.
+        Self {
+            page_size: page_size.min(request.fusion_window().unwrap_or(u32::MAX)),
+            remote,
+            request,
+            may_skip,
+        }
+    }
+
     async fn read(
         mut self,
         limit: u64,
@@ -430,11 +417,11 @@ impl Pages<'_> {
         bar.finish_and_clear();
         // The fingerprint of `collapse` has shown that no match is hidden.
         let is_whole = self.request.collapse.is_some() && self.request.fingerprint.is_some();
-        ensure!(hits == wanted || is_whole || page.receipt.hidden.is_none(), later_marks::HIDDEN_SINCE);
+        ensure!(hits == wanted || is_whole || page.receipt.hidden.is_none(), HIDDEN_SINCE);
         // Under a limit, another match moves up for each one that is hidden between two pages.
         if wanted < count && self.request.after.is_some() && page.receipt.hidden.is_some() {
             self.request = SearchRequest { after: None, count: true, ..self.request };
-            ensure!(self.next(1).await?.count == Some(count), later_marks::HIDDEN_SINCE);
+            ensure!(self.next(1).await?.count == Some(count), HIDDEN_SINCE);
         }
         // The count is of documents, so only an empty page shows where the groups end.
         let has_all_groups = self.request.collapse.is_some() && (1..wanted).contains(&hits);

@@ -8,9 +8,8 @@ use tideline_model::{DocId, ErrorCode};
 
 use crate::data::Remote;
 
-/// Writes the list's pages, one on each line. `whole` has all the ids, however many. Returns false if the node is of a
-/// release that signs no such list.
-pub async fn write(remote: &Remote, mut whole: ProductionRequest, mut output: impl Write) -> Result<bool> {
+/// Writes the list's pages, one on each line. `whole` has all the ids, however many.
+pub async fn write(remote: &Remote, mut whole: ProductionRequest, mut output: impl Write) -> Result<()> {
     let (ids, file) = (std::mem::take(&mut whole.ids), whole.file.take());
     let (mut rest, mut most): (&[DocId], _) = (&ids, ProductionRequest::MAX_IDS);
     loop {
@@ -25,14 +24,11 @@ pub async fn write(remote: &Remote, mut whole: ProductionRequest, mut output: im
             .with_retries(|node| async move { node.sign_production(&remote.name, request).await });
         match signed.await {
             Err(failure) if failure.code() == Some(ErrorCode::TooLarge) && most > 1 => most /= 2,
-            Err(failure) if failure.code() == Some(ErrorCode::NotFound) => {
-                return Ok(remote.describe().await.map(|_| false)?);
-            }
             page => {
                 let page = page?;
                 writeln!(output, "{}", serde_json::to_string(&page)?)?;
                 if later.is_empty() {
-                    return Ok(true);
+                    return Ok(());
                 }
                 (rest, whole.previous) = (later, Some(page.signature));
             }

@@ -115,8 +115,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 333 33 3 3 33", "POST /v1/collections/{name}/idempotency"),
     ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/history/scope"),
     ("111 3y yyy yyy yy 3 3 yy", "POST /v1/collections/{name}/production"),
-    ("111 3y yyy yyy yy 3 3 yy", "POST /v1/collections/{name}/marks"),
-    ("111 3y yyy yyy yy 3 3 yy", "POST /v1/collections/{name}/removed"),
+    ("111 3y yyy yyy yy 3 3 yy", "POST /v1/collections/{name}/objections"),
     // This comes last, because the other routes need the collection.
     ("111 3y 33y 33y 33 3 3 33", "DELETE /v1/collections/{name}"),
 ];

@@ -1,4 +1,4 @@
-//! The question which documents have been deleted, and how they were then. A deleted document still counts for its family.
+//! The question that a node of version 7 asks about deleted documents, for an export during a rolling upgrade.
 
 use serde::{Deserialize, Serialize};
 

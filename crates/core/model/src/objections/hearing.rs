@@ -1,0 +1,338 @@
+//! Turns what the shards have seen into objections, less those that are waived.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::sightings::ENTRY_BYTES;
+use super::{
+    Cause, Family, Ground, Leaving, Mark, MarkWaiver, Objections, Relatives, Sighting, Sightings,
+    SightingsQuery, When, Withholding,
+};
+use crate::vocabulary::{Verdict, claims_redaction};
+use crate::{DocId, Document, Held, Pacer, Result, Schema, Snapshot, Value};
+
+/// The effort of adding one entry to a set, in the units of [`Pacer::spend`].
+const ENTRY_EFFORT: usize = 300;
+/// Likewise of looking for a word in one byte.
+const READING_EFFORT: usize = 100;
+
+/// One question about documents that leave. Hear the documents first, and then their relatives.
+pub struct Hearing {
+    leaving: Leaving,
+    query: SightingsQuery,
+    pace: Pacer,
+    held: Held,
+    /// The leaving members of each family.
+    members: BTreeMap<Family, BTreeSet<DocId>>,
+    /// The relatives that object to each family.
+    against: BTreeMap<(Ground, Family), BTreeSet<DocId>>,
+    objections: Objections,
+}
+
+impl Hearing {
+    pub fn new(leaving: Leaving, schema: Schema, newest: Snapshot, pace: Pacer) -> Self {
+        let mut snapshots = Vec::from_iter(leaving.snapshots.iter().map(|&it| it.min(newest)));
+        snapshots.extend(snapshots.is_empty().then_some(newest));
+        let mut families =
+            BTreeMap::from_iter(leaving.withheld.iter().flat_map(|it| &it.by).map(|by| (by.clone(), false)));
+        let for_marks = leaving.families.iter().filter(|_| !leaving.waivers.privilege);
+        let open = leaving.withheld.iter().flat_map(Withholding::open_family);
+        families.extend(for_marks.chain(open).map(|by| (by.clone(), true)));
+        let query = SightingsQuery {
+            schema,
+            scope: leaving.scope.clone(),
+            through: if leaving.waivers.later_writes { snapshots[snapshots.len() - 1] } else { newest },
+            snapshots,
+            access: leaving.access.clone(),
+            is_filtered: leaving.is_filtered,
+            families,
+            tests: leaving.withheld.iter().map(|it| it.test.clone()).collect(),
+            sought: None,
+        };
+        let (members, against, objections) = Default::default();
+        Self { leaving, query, held: pace.room.held(), pace, members, against, objections }
+    }
+
+    pub fn about_documents(&self) -> (SightingsQuery, &BTreeSet<DocId>) {
+        (self.query.clone(), &self.leaving.ids)
+    }
+
+    /// It is `None` if none of the documents has a family.
+    pub fn about_relatives(&self) -> Option<SightingsQuery> {
+        let mut sought = BTreeMap::<_, BTreeSet<_>>::new();
+        for (by, family) in self.members.keys().cloned() {
+            sought.entry(by).or_default().insert(family);
+        }
+        (!sought.is_empty()).then(|| SightingsQuery { sought: Some(sought), ..self.query.clone() })
+    }
+
+    /// `seen` may lack ids of which nothing was seen.
+    pub async fn hear_documents(&mut self, seen: Vec<Sightings>) -> Result<()> {
+        let mut unseen = self.leaving.ids.clone();
+        for Sightings { id, all, is_hidden_since } in seen {
+            if is_hidden_since || !all.iter().any(|it| it.when == When::Shown) {
+                continue;
+            }
+            unseen.remove(&id);
+            let mut known = BTreeSet::new();
+            for ground in self.redactions(&all).await {
+                self.object(ground, [&id], [&id]).await?;
+            }
+            for sighting in all {
+                self.pace
+                    .spend(ENTRY_EFFORT * (1 + sighting.marks.len() * self.leaving.waivers.marks.len()))
+                    .await;
+                for ground in self.own_grounds(&id, &sighting).into_iter().filter(|it| is_new(&mut known, it))
+                {
+                    self.object(ground, [&id], [&id]).await?;
+                }
+                for family in sighting.families {
+                    self.held.add(3 * (ENTRY_BYTES + family.0.len() + family.1.len()) + id.as_str().len())?;
+                    self.members.entry(family).or_default().insert(id.clone());
+                }
+            }
+        }
+        if !unseen.is_empty() {
+            self.object(Ground::new(Cause::Unseen), &unseen, &unseen).await?;
+        }
+        self.hear_filter().await
+    }
+
+    /// Whoever waives a mark of redaction means the redacted text, and not the one that it has replaced.
+    async fn redactions(&mut self, all: &BTreeSet<Sighting>) -> Vec<Ground> {
+        let replaced = all.iter().find(|it| it.when == When::Shown && it.has_ended);
+        let Some(replaced) = replaced.filter(|_| !self.leaving.waivers.privilege) else { return Vec::new() };
+        let mut grounds = Vec::new();
+        for mark in BTreeSet::from_iter(all.iter().flat_map(|it| &it.marks)) {
+            self.pace.spend(READING_EFFORT * (mark.attribute.len() + mark.value.bytes())).await;
+            if claims_redaction(&mark.attribute, &mark.text()) && !replaced.marks.contains(mark) {
+                grounds.push(Ground { is_later: true, ..replaced.marked(Cause::Marked, mark) });
+            }
+        }
+        grounds
+    }
+
+    fn own_grounds(&self, id: &DocId, sighting: &Sighting) -> Vec<Ground> {
+        let Leaving { withheld, waivers, must_be_unchanged, .. } = &self.leaving;
+        let passed = sighting.passed.iter().filter(|_| !waivers.unwithheld.contains(id));
+        let mut grounds =
+            Vec::from_iter(passed.map(|&test| sighting.withheld(Cause::Withheld, &withheld[test])));
+        for mark in sighting.marks.iter().filter(|mark| !self.is_waived(mark, id)) {
+            let cause = if mark.verdict == Verdict::Privileged { Cause::Marked } else { Cause::MaybeMarked };
+            grounds.push(sighting.marked(cause, mark));
+        }
+        let has_changed = *must_be_unchanged && sighting.has_ended && sighting.when == When::Shown;
+        grounds.extend(has_changed.then(|| Ground::new(Cause::Changed)));
+        grounds
+    }
+
+    /// This depends only on the key and on what it sees, or it would tell what is hidden.
+    async fn hear_filter(&mut self) -> Result<()> {
+        let Leaving { withheld, waivers, is_filtered, .. } = &self.leaving;
+        let withheld_by = withheld.iter().find(|it| it.open_family().is_some()).map(|it| it.source);
+        let ids = self.members_for_purges();
+        if *is_filtered && (withheld_by.is_some() || !waivers.hidden_relatives && !ids.is_empty()) {
+            self.object(Ground { withheld_by, ..Ground::new(Cause::FilteredKey) }, &ids, []).await?;
+        }
+        Ok(())
+    }
+
+    /// The leaving documents whose families a member would keep back of which nothing is known.
+    fn members_for_purges(&self) -> BTreeSet<DocId> {
+        self.members
+            .iter()
+            .filter(|((by, _), _)| self.query.families[by])
+            .flat_map(|it| it.1)
+            .cloned()
+            .collect()
+    }
+
+    pub async fn hear_relatives(&mut self, Relatives { members, purged, untraced }: Relatives) -> Result<()> {
+        for member in members {
+            self.hear_member(member).await?;
+        }
+        for (family, id) in purged {
+            if !self.leaving.waivers.released.has(&id) {
+                let withholding = self.leaving.withheld.iter().find(|it| it.open_family() == Some(&family.0));
+                let withheld_by = withholding.map(|it| it.source);
+                let value = Some((family.0.clone(), Value::Keyword(family.1.clone())));
+                self.accuse(
+                    Ground { value, withheld_by, ..Ground::new(Cause::PurgedRelative) },
+                    &family,
+                    &id,
+                )
+                .await?;
+            }
+        }
+        self.hear_untraced(untraced).await
+    }
+
+    async fn hear_untraced(&mut self, mut untraced: BTreeSet<DocId>) -> Result<()> {
+        let (released, unrelated) = (&self.leaving.waivers.released, &self.leaving.waivers.unrelated);
+        // A list that may be short is waived only as a whole.
+        let may_be_short =
+            untraced.len() >= Relatives::MANY_UNTRACED && !released.has_all() && !unrelated.has_all();
+        untraced.retain(|id| may_be_short || !released.has(id) && !unrelated.has(id));
+        if !untraced.is_empty() {
+            let ground = Ground::new(Cause::UntracedPurge);
+            let ids = if self.objections.contains_key(&ground) {
+                BTreeSet::new()
+            } else {
+                self.members_for_purges()
+            };
+            self.object(ground, &ids, &untraced).await?;
+        }
+        Ok(())
+    }
+
+    /// A document that a snapshot shows in a family stays its member, whatever becomes of it.
+    async fn hear_member(&mut self, Sightings { id, all, is_hidden_since }: Sightings) -> Result<()> {
+        let shown = all.iter().filter(|it| it.when == When::Shown).flat_map(|it| &it.families);
+        let lasting = BTreeSet::from_iter(shown.filter(|&it| self.members.contains_key(it)).cloned());
+        let (is_released, mut known) = (self.leaving.waivers.released.has(&id), BTreeMap::new());
+        for sighting in all.iter().filter(|it| !(it.has_ended && is_released)) {
+            let marks = self.counting_marks(&id, sighting).await?;
+            let own =
+                BTreeSet::from_iter(sighting.families.iter().filter(|&it| self.members.contains_key(it)));
+            for family in own.into_iter().chain(lasting.iter().filter(|_| sighting.when == When::Later)) {
+                for ground in self.relatives_grounds(sighting, &marks, family) {
+                    if is_new(known.entry(family).or_default(), &ground) {
+                        self.accuse(ground, family, &id).await?;
+                    }
+                }
+            }
+        }
+        if is_hidden_since && !is_released && !self.leaving.waivers.later_writes {
+            for family in &lasting {
+                self.accuse(Ground { is_later: true, ..Ground::new(Cause::UnseenRelative) }, family, &id)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A relative's marks, unless they are waived or it is withheld by itself.
+    async fn counting_marks<'a>(&mut self, id: &DocId, sighting: &'a Sighting) -> Result<Vec<&'a Mark>> {
+        self.pace.spend(ENTRY_EFFORT * (1 + sighting.marks.len() * self.leaving.waivers.marks.len())).await;
+        let marks = Vec::from_iter(sighting.marks.iter().filter(|mark| !self.is_waived(mark, id)));
+        for filter in self.leaving.waivers.alone.iter().filter(|_| !marks.is_empty()) {
+            let filter = filter.validate(&self.query.schema)?;
+            // A condition that a blank document meets names nothing.
+            if filter.allows(&Document::default(), &mut self.pace).await? {
+                continue;
+            }
+            for mark in &marks {
+                if filter.allows(&mark.alone_on(id, &self.query.schema), &mut self.pace).await? {
+                    return Ok(Vec::new());
+                }
+            }
+        }
+        Ok(marks)
+    }
+
+    fn relatives_grounds(&self, sighting: &Sighting, marks: &[&Mark], (by, family): &Family) -> Vec<Ground> {
+        let cause = |if_there| if sighting.has_ended { Cause::RemovedRelative } else { if_there };
+        let mut passed = sighting.passed.iter().map(|&test| &self.leaving.withheld[test]);
+        if let Some(withholding) = passed.find(|it| it.by.as_ref() == Some(by)) {
+            let value = sighting.has_ended.then(|| (by.clone(), Value::Keyword(family.clone())));
+            return vec![Ground { value, ..sighting.withheld(cause(Cause::WithheldRelative), withholding) }];
+        }
+        let marks = marks.iter().filter(|_| self.leaving.families.contains(by));
+        marks.map(|mark| sighting.marked(cause(Cause::MarkedRelative), mark)).collect()
+    }
+
+    fn is_waived(&self, mark: &Mark, holder: &DocId) -> bool {
+        let (waivers, text) = (&self.leaving.waivers, mark.text());
+        let fits = |MarkWaiver { attribute, values, holders, is_only_for_unknown }: &MarkWaiver| {
+            attribute.as_ref().is_none_or(|it| *it == mark.attribute)
+                && values.as_ref().is_none_or(|it| it.contains(&text))
+                && holders.as_ref().is_none_or(|it| it.contains(holder))
+                && (mark.verdict == Verdict::Unknown || !is_only_for_unknown)
+        };
+        waivers.privilege || waivers.marks.iter().any(fits)
+    }
+
+    /// A document is not its own relative, so what was written in a removed one's place is judged by itself.
+    async fn accuse(&mut self, ground: Ground, family: &Family, holder: &DocId) -> Result<()> {
+        if self.members.get(family).is_some_and(|members| members.iter().any(|id| id != holder)) {
+            self.pace.spend(ENTRY_EFFORT).await;
+            self.held.add(ground.bytes() + family.0.len() + family.1.len() + holder.as_str().len())?;
+            self.against.entry((ground, family.clone())).or_default().insert(holder.clone());
+        }
+        Ok(())
+    }
+
+    async fn object<'a>(
+        &mut self,
+        ground: Ground,
+        ids: impl IntoIterator<Item = &'a DocId>,
+        holders: impl IntoIterator<Item = &'a DocId>,
+    ) -> Result<()> {
+        if !self.objections.contains_key(&ground) {
+            self.held.add(ground.bytes())?;
+        }
+        let parties = self.objections.entry(ground).or_default();
+        for (set, new) in
+            [(&mut parties.ids, Vec::from_iter(ids)), (&mut parties.holders, Vec::from_iter(holders))]
+        {
+            for id in new {
+                self.pace.spend(ENTRY_EFFORT).await;
+                self.held.add(ENTRY_BYTES + id.as_str().len())?;
+                set.insert(id.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Also returns the memory that is reserved for them.
+    pub async fn finish(mut self) -> Result<(Objections, Held)> {
+        let members = std::mem::take(&mut self.members);
+        for ((ground, family), holders) in std::mem::take(&mut self.against) {
+            let ids = members[&family].iter().filter(|&id| holders.iter().any(|holder| holder != id));
+            self.object(ground, Vec::from_iter(ids), &holders).await?;
+        }
+        Ok((self.objections, self.held))
+    }
+}
+
+/// One id's sightings come in the order of time. What a snapshot has shown of it is not objected to again as later.
+fn is_new(known: &mut BTreeSet<Ground>, ground: &Ground) -> bool {
+    known.insert(Ground { is_later: false, ..ground.clone() })
+}
+
+impl Sighting {
+    fn marked(&self, cause: Cause, mark: &Mark) -> Ground {
+        let value = Some((mark.attribute.clone(), mark.value.clone()));
+        Ground { cause, is_later: self.when == When::Later, value, withheld_by: None }
+    }
+
+    fn withheld(&self, cause: Cause, withholding: &Withholding) -> Ground {
+        Ground {
+            cause,
+            is_later: self.when == When::Later,
+            value: None,
+            withheld_by: Some(withholding.source),
+        }
+    }
+}
+
+impl Mark {
+    /// A document that has nothing else.
+    fn alone_on(&self, id: &DocId, schema: &Schema) -> Document {
+        let value = match schema.attributes.get(&self.attribute) {
+            Some(crate::AttributeKind::Keywords) => Value::Keywords(vec![self.text()]),
+            _ => self.value.clone(),
+        };
+        Document {
+            id: id.clone(),
+            attributes: [(self.attribute.clone(), value)].into(),
+            ..Document::default()
+        }
+    }
+}
+
+impl Ground {
+    /// About how much memory an objection takes beside its ids.
+    pub fn bytes(&self) -> usize {
+        8 * ENTRY_BYTES + self.value.as_ref().map_or(0, |(name, value)| name.len() + value.bytes())
+    }
+}

@@ -1,0 +1,289 @@
+//! Says how some documents were at some snapshots, and at the end of each of their versions, for a
+//! [`Hearing`](tideline_model::objections::Hearing). Each id's history is walked once.
+
+mod purged;
+mod relatives;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_model::objections::{Family, Mark, Sighting, Sightings, SightingsQuery, When};
+use tideline_model::vocabulary::{Judge, Verdict};
+use tideline_model::{DocId, Document, Held, Pacer, Result, Snapshot, ValidatedAccessFilter, Value};
+
+use crate::View;
+use crate::last_versions::JUDGING_EFFORT;
+use crate::segment::patched::DocumentPatches;
+
+/// The effort of reading one version's attributes, in the units of [`Pacer::spend`].
+const READ_EFFORT: usize = 5000;
+/// The most memory that one change of an id takes while its history is walked.
+const CHANGE_BYTES: usize = 96;
+/// The verdicts on so many short values are remembered, since most documents have the same few.
+const KNOWN_VALUES: usize = 1024;
+const SHORT_BYTES: usize = 64;
+
+#[derive(Clone, Copy)]
+struct Version {
+    place: u32,
+    ordinal: u32,
+    begin: Snapshot,
+    end: Option<Snapshot>,
+}
+
+/// A version's attributes between two patches.
+struct State {
+    document: Document,
+    /// A snapshot that has these patches.
+    at: Snapshot,
+    is_shown: bool,
+}
+
+/// A sighting whose tests are still to be made.
+struct Draft {
+    /// The place of its id among those that have been walked.
+    owner: usize,
+    version: Version,
+    at: Snapshot,
+    sighting: Sighting,
+}
+
+struct Walk<'a> {
+    view: &'a View,
+    query: &'a SightingsQuery,
+    access: Option<ValidatedAccessFilter<'a>>,
+    judges: BTreeMap<&'a String, Judge>,
+    known: BTreeMap<(&'a String, Value), Verdict>,
+    held: Held,
+    walked: Vec<Sightings>,
+    drafts: Vec<Draft>,
+}
+
+impl View {
+    /// The sightings of the documents that leave. Ids of which nothing is seen may be left out.
+    pub async fn sightings(
+        &self,
+        ids: &[DocId],
+        query: &SightingsQuery,
+        pace: &mut Pacer,
+    ) -> Result<Vec<Sightings>> {
+        let mut walk = Walk::new(self, query, pace)?;
+        for id in ids {
+            walk.add(id, pace).await?;
+        }
+        walk.finish(pace).await
+    }
+}
+
+impl<'a> Walk<'a> {
+    fn new(view: &'a View, query: &'a SightingsQuery, pace: &Pacer) -> Result<Self> {
+        let schema = &query.schema;
+        let judges = schema.attributes.iter().map(|(name, &kind)| (name, Judge::of(name, kind, schema)));
+        let judges =
+            judges.filter(|(_, judge)| counting(query).iter().any(|&it| judge.can_give(it))).collect();
+        let access = query.access.as_ref().map(|it| it.validate(schema)).transpose()?;
+        let (known, walked, drafts) = Default::default();
+        Ok(Self { view, query, access, judges, known, held: pace.room.held(), walked, drafts })
+    }
+
+    /// Goes from the newest version back, since one that a filter hides also hides all before it.
+    async fn add(&mut self, id: &DocId, pace: &mut Pacer) -> Result<()> {
+        let (versions, _held) = self.versions(id, pace).await?;
+        let (query, mut is_hidden_since) = (self.query, false);
+        let mut successor = None::<(Version, Document)>;
+        for &version in versions.iter().rev() {
+            let is_earlier = version.end.is_some_and(|end| end <= query.snapshots[0]);
+            if is_earlier && query.sought.is_none() {
+                break;
+            }
+            pace.spend(READ_EFFORT).await;
+            let mut written =
+                self.view.all_segments()[version.place as usize].read_attributes(version.ordinal)?;
+            written.id = id.clone();
+            if self.is_hidden(version, &written, pace).await? {
+                if query.is_filtered {
+                    break;
+                }
+                is_hidden_since |= !is_earlier;
+            } else if version.begin <= query.through {
+                for state in self.states(version, &written, pace).await? {
+                    let is_recoded = is_earlier
+                        && self.is_recoded(version, &state.document, successor.as_ref(), pace).await?;
+                    if !is_recoded && self.allows(&state.document, pace).await? {
+                        self.draft(version, state, is_earlier, pace).await?;
+                    }
+                }
+            }
+            successor = Some((version, written));
+        }
+        self.held.add(size_of::<Sightings>() + id.as_str().len())?;
+        self.walked.push(Sightings { id: id.clone(), all: BTreeSet::new(), is_hidden_since });
+        Ok(())
+    }
+
+    /// Those since the id's last purge, oldest first.
+    async fn versions(&self, id: &DocId, pace: &mut Pacer) -> Result<(Vec<Version>, Held)> {
+        let changes = self.view.unpurged_changes(id.as_str(), pace).await?;
+        let held = pace.room.hold(CHANGE_BYTES * changes.len())?;
+        let ends = changes.iter().skip(1).map(|change| Some(change.0)).chain([None]);
+        let versions = changes.iter().zip(ends).map(|(&(begin, place, ordinal), end)| Version {
+            place,
+            ordinal,
+            begin,
+            end,
+        });
+        let is_upsert = |it: &Version| self.view.all_segments()[it.place as usize].rows.is_upsert(it.ordinal);
+        Ok((versions.filter(is_upsert).collect(), held))
+    }
+
+    async fn allows(&self, document: &Document, pace: &mut Pacer) -> Result<bool> {
+        match &self.access {
+            Some(access) => access.allows(document, pace).await,
+            None => Ok(true),
+        }
+    }
+
+    async fn is_hidden(&self, version: Version, written: &Document, pace: &mut Pacer) -> Result<bool> {
+        if self.access.is_none() {
+            return Ok(false);
+        }
+        let (last, _) = self.patched(version, written, self.view.snapshot())?;
+        Ok(!self.allows(&last, pace).await?)
+    }
+
+    /// A version as it was at a snapshot, and the write that had last changed it.
+    fn patched(&self, version: Version, written: &Document, at: Snapshot) -> Result<(Document, Snapshot)> {
+        let segments = self.view.all_segments();
+        let patches = DocumentPatches::new(&segments[version.place as usize], version.ordinal, at, segments)?;
+        let mut document = written.clone();
+        patches.apply(&mut document.attributes)?;
+        Ok((document, patches.last_number().unwrap_or(version.begin)))
+    }
+
+    /// Its last state, and each other that one of the snapshots shows.
+    async fn states(&self, version: Version, written: &Document, pace: &mut Pacer) -> Result<Vec<State>> {
+        let all = &self.query.snapshots;
+        let before = |number| all.partition_point(|&it| it < number);
+        let mut showing = &all[before(version.begin)..version.end.map_or(all.len(), before)];
+        let (mut states, mut next) = (Vec::new(), Some(self.query.through.min(self.view.snapshot())));
+        while let Some(at) = next {
+            pace.spend(READ_EFFORT).await;
+            let (document, since) = self.patched(version, written, at)?;
+            let earlier = &showing[..showing.partition_point(|&it| it < since.min(at))];
+            states.push(State { document, at, is_shown: earlier.len() < showing.len() });
+            (showing, next) = (earlier, earlier.last().copied());
+        }
+        Ok(states)
+    }
+
+    /// Whether the next version has the same text, scope and families. It is then the same document with other coding,
+    /// as after a patch. Any other may be a slip sheet.
+    async fn is_recoded(
+        &self,
+        version: Version,
+        last: &Document,
+        successor: Option<&(Version, Document)>,
+        pace: &mut Pacer,
+    ) -> Result<bool> {
+        let Some((next, written)) = successor.filter(|(next, _)| version.end == Some(next.begin)) else {
+            return Ok(false);
+        };
+        let mut names = self.query.families.keys().chain(&self.query.schema.cluster_by);
+        if names.any(|name| last.attributes.get(name) != written.attributes.get(name)) {
+            return Ok(false);
+        }
+        let segments = self.view.all_segments();
+        let bytes = |it: &Version| segments[it.place as usize].record_bytes(it.ordinal);
+        let _held = pace.room.hold(TEXT_GROWTH * (bytes(&version)? + bytes(next)?))?;
+        let text = |it: &Version| segments[it.place as usize].read_text(it.ordinal).map(|it| it.text);
+        let (own, other) = (text(&version)?, text(next)?);
+        pace.spend(READ_EFFORT + own.len() + other.len()).await;
+        Ok(!own.is_empty() && own == other)
+    }
+
+    async fn draft(
+        &mut self,
+        version: Version,
+        state: State,
+        is_earlier: bool,
+        pace: &mut Pacer,
+    ) -> Result<()> {
+        let (query, State { document, at, is_shown }) = (self.query, state);
+        let is_in_scope = query.scope.as_ref().is_none_or(|scope| scope.contains(&document));
+        let families = if is_in_scope { families_of(&document, query) } else { Vec::new() };
+        if is_earlier && !families.iter().any(|family| query.seeks(family)) {
+            return Ok(());
+        }
+        let when = match is_shown && is_in_scope {
+            true => When::Shown,
+            false if is_earlier => When::Earlier,
+            false => When::Later,
+        };
+        let has_ended = version.end.is_some_and(|end| end <= query.through);
+        let marks = self.marks(document, pace).await;
+        let sighting = Sighting { when, has_ended, families, marks, passed: Vec::new() };
+        self.held.add(2 * size_of::<Draft>() + sighting.bytes())?;
+        self.drafts.push(Draft { owner: self.walked.len(), version, at, sighting });
+        Ok(())
+    }
+
+    async fn marks(&mut self, mut document: Document, pace: &mut Pacer) -> Vec<Mark> {
+        let mut marks = Vec::new();
+        for (&name, judge) in &self.judges {
+            for value in document.attributes.remove(name).iter().flat_map(Value::members).collect::<Vec<_>>()
+            {
+                let key = (name, value);
+                let verdict = match self.known.get(&key) {
+                    Some(&known) => known,
+                    None => {
+                        pace.spend(JUDGING_EFFORT * key.1.bytes()).await;
+                        judge.verdicts_on(key.1.clone()).next().map_or(Verdict::Clear, |it| it.1)
+                    }
+                };
+                if counting(self.query).contains(&verdict) {
+                    marks.push(Mark { attribute: name.clone(), value: key.1.clone(), verdict });
+                }
+                if self.known.len() < KNOWN_VALUES && key.1.bytes() <= SHORT_BYTES {
+                    self.known.insert(key, verdict);
+                }
+            }
+        }
+        marks
+    }
+
+    /// Makes each test once for all states of a segment that one snapshot has.
+    async fn finish(mut self, pace: &mut Pacer) -> Result<Vec<Sightings>> {
+        let group = |draft: &Draft| (draft.version.place, draft.at);
+        self.drafts.sort_by_key(|draft| (group(draft), draft.version.ordinal));
+        for drafts in self.drafts.chunk_by_mut(|one, other| group(one) == group(other)) {
+            let (place, at) = group(&drafts[0]);
+            for (index, test) in self.query.tests.iter().enumerate() {
+                let versions = drafts.iter().map(|draft| draft.version.ordinal).collect();
+                let passing = self.view.passing_at(place, versions, at, test, pace).await?;
+                let passed = drafts.iter_mut().filter(|draft| passing.contains(draft.version.ordinal));
+                passed.for_each(|draft| draft.sighting.passed.push(index));
+            }
+        }
+        for Draft { owner, sighting, .. } in self.drafts {
+            pace.spend(sighting.bytes()).await;
+            self.walked[owner].all.insert(sighting);
+        }
+        self.walked.retain(|it| !it.all.is_empty());
+        Ok(self.walked)
+    }
+}
+
+/// About how much larger a text is than its stored form.
+const TEXT_GROWTH: usize = 8;
+
+/// A relative's values of unknown meaning don't count, since nearly every family has one.
+fn counting(query: &SightingsQuery) -> &'static [Verdict] {
+    if query.sought.is_some() { &[Verdict::Privileged] } else { &[Verdict::Privileged, Verdict::Unknown] }
+}
+
+fn families_of(document: &Document, query: &SightingsQuery) -> Vec<Family> {
+    let family = |by: &String| match document.attributes.get(by) {
+        Some(Value::Keyword(family)) => Some((by.clone(), family.clone())),
+        _ => None,
+    };
+    query.families.keys().filter_map(family).collect()
+}
