@@ -39,7 +39,7 @@ impl Missing<'_> {
     fn erased(&self) -> Result<u64> {
         // A later purge explains each erased version that the snapshot showed, unless none does at all.
         let may_be_spoiled = purge::any_after(self.segments, self.snapshot);
-        let end_of = |id: &str, number| purge::end_of(self.segments, id, number);
+        let end_of = purge::end_finder(self.segments);
         let mut count = 0;
         for segment in self.segments.iter().filter(|it| it.rows.count(Kind::Erased) > 0) {
             if segment.rows.first_number <= self.snapshot
@@ -73,7 +73,10 @@ impl Missing<'_> {
 
     fn among_purges(&self, after: Snapshot, enough: usize) -> Result<Vec<ChangeRef>> {
         let purges = purge::purges_after(self.segments, after)?;
-        purges.iter().filter_map(|(id, _)| self.upsert_of(id.as_str()).transpose()).take(enough).collect()
+        purge::last_of_each(&purges)
+            .filter_map(|(id, _)| self.upsert_of(id.as_str()).transpose())
+            .take(enough)
+            .collect()
     }
 
     /// A purged version has been removed, by its purge or earlier.

@@ -4,8 +4,10 @@
 //! leave the disk later, when their file is rewritten with only the id, number, digest and scope of
 //! each. The document's patches are erased in the same way.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use tideline_model::{DocId, Error, ErrorCode, Result, Snapshot};
 
 use crate::segment::{HashedId, Kind, Segment};
@@ -40,9 +42,19 @@ pub(crate) fn supersessions(segments: &[Arc<Segment>], id: &str) -> Result<Vec<C
     changes_to(segments, id, &Kind::SUPERSEDING, Snapshot(0))
 }
 
-/// The write that ended the version of `id` with this number.
-pub(crate) fn end_of(segments: &[Arc<Segment>], id: &str, number: Snapshot) -> Result<Option<Snapshot>> {
-    Ok(changes_to(segments, id, &Kind::SUPERSEDING, number)?.into_iter().map(|change| change.0).min())
+/// Finds the write that ended the version of an id with some number. An id may have countless versions, so its changes
+/// are listed only once if they are asked about in a row.
+pub(crate) fn end_finder(segments: &[Arc<Segment>]) -> impl Fn(&str, Snapshot) -> Result<Option<Snapshot>> {
+    let known = RefCell::new((String::new(), Vec::new()));
+    move |id, number| {
+        let (known_id, changes) = &mut *known.borrow_mut();
+        if known_id != id {
+            *changes = supersessions(segments, id)?;
+            changes.sort_unstable();
+            id.clone_into(known_id);
+        }
+        Ok(changes.get(changes.partition_point(|change| change.0 <= number)).map(|change| change.0))
+    }
 }
 
 /// The version of `id` that `snapshot` shows, if no write has ended it yet. This reads no file.
@@ -105,6 +117,11 @@ pub(crate) fn purges_after(segments: &[Arc<Segment>], after: Snapshot) -> Result
         purges.extend(purges_in(segments, segment)?.iter().filter(|purge| purge.1 > after).cloned());
     }
     Ok(purges)
+}
+
+/// The last of each id's purges, which covers all that the others do.
+pub(crate) fn last_of_each(purges: &[Purge]) -> impl Iterator<Item = &Purge> {
+    purges.iter().sorted_by(|a, b| b.cmp(a)).dedup_by(|a, b| a.0 == b.0)
 }
 
 /// Those of one of the `segments`, in the order of their ids.

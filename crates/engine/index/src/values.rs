@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Held, Result};
+use tideline_model::{Held, Result, Room};
 use tideline_postings::{DocSet, Pacer};
 
 use crate::SegmentView;
@@ -30,7 +30,12 @@ impl Layer {
 
     /// The column by ordinal, if looking up each of the layer's documents is quicker than walking past `holders`.
     pub fn by_ordinal_instead_of(&self, holders: usize) -> Option<&ByOrdinal> {
-        self.by_ordinal_at(LOOKUP_HOLDERS, holders)
+        self.by_ordinal_at(LOOKUP_HOLDERS, holders, None)
+    }
+
+    /// Likewise, for an attribute that may be a list. Its column by ordinal is made only if there is room.
+    pub fn by_ordinal_within(&self, holders: usize, room: &Room) -> Option<&ByOrdinal> {
+        self.by_ordinal_at(LOOKUP_HOLDERS, holders, Some(room))
     }
 
     /// Moves the layer's values into a column without other documents, if that is quicker than walking past `holders`.
@@ -42,7 +47,7 @@ impl Layer {
         pace: &mut Pacer,
     ) -> Result<()> {
         let each = NARROWING_HOLDERS + self.column.mean_key_bytes() / 8;
-        if self.by_ordinal_at(each, holders).is_some() {
+        if self.by_ordinal_at(each, holders, Some(&pace.room)).is_some() {
             self.column = Arc::new(self.column.only(&self.documents));
             held.add(self.column.heap_bytes())?;
             pace.spend(each * self.holders()).await;
@@ -50,9 +55,21 @@ impl Layer {
         Ok(())
     }
 
-    fn by_ordinal_at(&self, holders_a_value: usize, holders: usize) -> Option<&ByOrdinal> {
+    fn by_ordinal_at(
+        &self,
+        holders_a_value: usize,
+        holders: usize,
+        room: Option<&Room>,
+    ) -> Option<&ByOrdinal> {
         let is_quicker = |values: usize| values.saturating_mul(holders_a_value) < holders;
-        let by_ordinal = is_quicker(self.documents.len() as usize).then(|| self.column.by_ordinal())?;
+        let documents = Some(self.documents.len() as usize).filter(|&documents| is_quicker(documents))?;
+        let _making = match self.column.memory_to_turn_round() {
+            0 => None,
+            // Long lists take long to turn round, and are then mostly walked all the same.
+            _ if !is_quicker(documents * self.column.mean_values()) => return None,
+            bytes => room.map(|room| room.hold_for_cache(bytes)).transpose().ok()?,
+        };
+        let by_ordinal = self.column.by_ordinal();
         is_quicker(by_ordinal.most_values(&self.documents)).then_some(by_ordinal)
     }
 }

@@ -104,6 +104,26 @@ fn a_long_list_is_not_read_again_for_each_amendment() {
     assert!(thousand < 30 * one, "{thousand:?} against {one:?}");
 }
 
+/// The bytes that are allocated to erase one document of so many versions.
+fn allocated_to_erase(versions: usize) -> usize {
+    let shard = open(&MemoryDisk::default());
+    (0..versions).for_each(|_| apply(&shard, &bare(1)));
+    apply(&shard, &[Change::Purge("0".into())]);
+    let region = Region::new(HEAP);
+    shard.checkpoint().unwrap();
+    while shard.erased_through() < shard.durable() {
+        shard.erase_once().unwrap();
+    }
+    region.change().bytes_allocated
+}
+
+#[test]
+fn a_purged_documents_changes_are_not_listed_again_for_each_version() {
+    let _turn = TURN.lock();
+    let [few, many] = [500, 4000].map(allocated_to_erase);
+    assert!(many < 16 * few, "{many} bytes against {few}");
+}
+
 #[test]
 fn text_attributes_take_no_room_for_documents_that_lack_them() {
     const DOCUMENTS: usize = 10_000;

@@ -122,6 +122,13 @@ impl Budget {
             view.is_some_and(|view| changes().all(|change| view.would_remove(change)))
         };
         let is_welcome = only_removes && (removals.has_spare_room(memory) || all_have_effect());
+        if let Some(index) = index
+            && *source == Source::Coordinator
+            && changes().any(|change| change.patch().is_some())
+        {
+            let room = memory.reserve(index.memory_to_settle(), Purpose::Maintenance);
+            drop(room.map_err(|error| error.within("saving the shard's patches"))?);
+        }
         match source {
             Source::Disk if only_removes && bytes <= SMALL_REMOVAL_BYTES => Ok(memory.charge(bytes)),
             Source::Disk if *is_limit_lowered => lowered_limit::reserve(memory, bytes),

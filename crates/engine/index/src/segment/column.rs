@@ -7,6 +7,7 @@
 //! documents that have it. A document with a list is a holder of each keyword in the list.
 
 mod by_ordinal;
+mod filling;
 
 use std::borrow::Cow;
 use std::ops::{Bound, Range};
@@ -19,6 +20,7 @@ use tideline_model::{Counts, Value, partition_point};
 use tideline_postings::DocSet;
 
 pub(crate) use self::by_ordinal::ByOrdinal;
+pub(crate) use self::filling::{Filling, HolderCounts};
 use super::span;
 
 /// A binary search for one key takes about as long as stepping through this many keys in sequence.
@@ -65,10 +67,7 @@ impl Column {
 
     /// Reads and checks what [`Self::to_bytes`] gave, in a segment of so many documents.
     pub fn from_bytes(bytes: &[u8], documents: u32) -> Option<Self> {
-        let mut column: Self = postcard::from_bytes(bytes).ok()?;
-        column.key_ends.shrink_to_fit();
-        column.holders.shrink_to_fit();
-        column.starts.shrink_to_fit();
+        let column = postcard::from_bytes(bytes).map(Self::shrunk).ok()?;
         column.is_well_formed(documents).then_some(column)
     }
 
@@ -88,13 +87,33 @@ impl Column {
             let [old, new] = [old, new].map(|list| list.map_or(&[][..], |list| list.1).iter().copied());
             column.push(key, old.filter(|&holder| !replaced.contains(holder)).merge(new));
         }
-        column.holders.shrink_to_fit();
-        column
+        column.shrunk()
+    }
+
+    /// The column without the spare room that pushing leaves.
+    pub fn shrunk(mut self) -> Self {
+        self.keys.shrink_to_fit();
+        self.key_ends.shrink_to_fit();
+        self.holders.shrink_to_fit();
+        self.starts.shrink_to_fit();
+        self
     }
 
     /// The column turned round. The first call takes a few passes over the holders, and no key may be pushed after it.
     pub fn by_ordinal(&self) -> &ByOrdinal {
         self.by_ordinal.get_or_init(|| ByOrdinal::new(self))
+    }
+
+    /// About the most that [`Self::by_ordinal`] takes. It is 0 once that has been made.
+    pub fn memory_to_turn_round(&self) -> usize {
+        if self.by_ordinal.get().is_some() { 0 } else { 2 * size_of_val(&self.holders[..]) }
+    }
+
+    /// About how many values a document has on average, judged by the last holders of a few keys.
+    pub fn mean_values(&self) -> usize {
+        let some = self.places().step_by(self.starts.len().div_ceil(KEYS_AT_ONCE).max(1));
+        let last = some.filter_map(|place| self.holders(place..place + 1).last()).max();
+        self.holders.len() / (last.map_or(0, |&last| last as usize) + 1)
     }
 
     /// A column with only the values of these documents. It takes time by their number.

@@ -12,11 +12,31 @@ use tideline_container::{Cursor, Section, Sections};
 use tideline_model::Result;
 
 pub(super) fn pack(values: impl Iterator<Item = u64> + Clone) -> Vec<u8> {
-    let width =
-        values.clone().max().map_or(0, |most| (u64::BITS - most.leading_zeros()).div_ceil(8)) as usize;
-    let mut bytes = Vec::with_capacity(width * values.size_hint().0);
-    values.for_each(|value| bytes.extend_from_slice(&value.to_le_bytes()[..width]));
-    bytes
+    let mut packer = Packer::new(values.size_hint().0, values.clone().max().unwrap_or(0));
+    values.for_each(|value| packer.push(value));
+    packer.bytes
+}
+
+/// Packs values whose highest is known beforehand.
+pub(super) struct Packer {
+    bytes: Vec<u8>,
+    width: usize,
+}
+
+impl Packer {
+    pub fn new(count: usize, highest: u64) -> Self {
+        let width = (u64::BITS - highest.leading_zeros()).div_ceil(8) as usize;
+        Self { bytes: Vec::with_capacity(width * count), width }
+    }
+
+    #[inline]
+    pub fn push(&mut self, value: u64) {
+        self.bytes.extend_from_slice(&value.to_le_bytes()[..self.width]);
+    }
+
+    pub fn finish(self) -> Integers {
+        Integers { bytes: self.bytes.into(), width: self.width }
+    }
 }
 
 /// The ends of strings that have these lengths.

@@ -69,7 +69,7 @@ impl Segment {
         let rows_bytes = 2 * (Rows::id_bytes(&self.sections, &Kind::ALL) + self.rows.patch_bytes)
             + BYTES_PER_MERGED_ROW * u64::from(self.rows.changes());
         if self.file.is_none() && self.spilled_bytes() == 0 {
-            return self.bytes + rows_bytes;
+            return self.bytes + rows_bytes + self.patch_log().heap_bytes();
         }
         let columns = self.sections.iter().filter(|it| it.0.starts_with(COLUMN)).map(|it| it.1.len() as u64);
         let codes = codes::memory_to_rewrite(&self.sections);

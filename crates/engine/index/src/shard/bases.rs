@@ -18,7 +18,7 @@ use tideline_kernels::Isa;
 use tideline_model::{Digest, Result, Snapshot};
 use tideline_vectors::Basis;
 
-use crate::purge::{Purge, changes_to, purges_after};
+use crate::purge::{Purge, changes_to, last_of_each, purges_after};
 use crate::segment::{FittedBasis, Kind, Segment, Source, Vectors, intern, version_hash};
 use crate::{Format, RewriteCost, ShardStore};
 
@@ -241,7 +241,7 @@ impl PurgedVersions {
 
     pub fn of(segments: &[Arc<Segment>], purges: &[Purge]) -> Result<Self> {
         let mut hashes = Vec::new();
-        for (id, purge) in purges {
+        for (id, purge) in last_of_each(purges) {
             let versions = changes_to(segments, id.as_str(), &[Kind::Upsert, Kind::Erased], Snapshot(0))?;
             hashes
                 .extend(versions.iter().filter(|it| it.0 < *purge).map(|it| version_hash(id.as_str(), it.0)));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use tideline_model::Change;
 
+use super::State;
 use crate::segment::removals::Removal;
 use crate::segment::{BYTES_PER_ROW, Kind, Rows, Segment};
 use crate::{RewriteCost, ShardStore};
@@ -21,7 +22,17 @@ impl ShardStore {
 
     /// About how much more memory the next checkpoint takes while it runs.
     pub fn memory_to_checkpoint(&self) -> u64 {
-        RewriteCost::to_rewrite(self.state().segments.iter().filter(|it| it.file.is_none())).memory_bytes
+        let State { segments, durable, .. } = self.state();
+        let logs = segments.iter().filter(|it| it.file.is_some()).map(|it| it.patch_log());
+        let to_settle = logs.filter(|log| log.has_any_after(durable)).map(|log| log.memory_to_settle()).max();
+        RewriteCost::to_rewrite(segments.iter().filter(|it| it.file.is_none())).memory_bytes
+            + to_settle.unwrap_or(0)
+    }
+
+    /// The most that a checkpoint takes for the earlier patches of one file, if that gets more. A node must refuse
+    /// patches unless this is free, since it can't refuse the checkpoint.
+    pub fn memory_to_settle(&self) -> u64 {
+        self.state().segments.iter().map(|it| it.patch_log().memory_to_settle()).max().unwrap_or(0)
     }
 
     pub fn removal_bytes(&self) -> RemovalBytes {

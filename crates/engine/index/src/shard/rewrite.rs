@@ -391,7 +391,7 @@ impl RewriteGuard<'_> {
         let mut rows = merge.write_with_vectors_in(vector_sink.as_mut(), &mut sink)?;
         if format == Format::Two {
             let segments = self.shard.state().segments;
-            ErasedLives::write(&rows, &|id, number| purge::end_of(&segments, id, number), &mut sink)?;
+            ErasedLives::write(&rows, &purge::end_finder(&segments), &mut sink)?;
             if self.shard.packs_patches.load(Ordering::Relaxed) {
                 rows.pack_patches();
             }

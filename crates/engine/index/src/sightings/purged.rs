@@ -94,7 +94,7 @@ impl<'a> Purges<'a> {
         if erased.is_empty() || are_kept && segment.rows.with_kin == Some(erased.len() as u32) {
             return Ok(());
         }
-        let end_of = |id: &str, number| purge::end_of(self.view.all_segments(), id, number);
+        let end_of = purge::end_finder(self.view.all_segments());
         if !segment.erased_lives(&end_of)?.has_any_in(self.query.scope.as_ref()) {
             return Ok(());
         }

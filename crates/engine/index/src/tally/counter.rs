@@ -37,7 +37,7 @@ impl Counter {
     /// `held` grows by its memory.
     pub async fn new(layer: Layer, held: &mut Held, pace: &mut Pacer) -> Result<Self> {
         let (Layer { column, documents }, holders) = (&layer, layer.holders());
-        let members = match layer.by_ordinal_instead_of(holders / COUNTING_HOLDERS * LOOKUP_HOLDERS) {
+        let members = match layer.by_ordinal_within(holders / COUNTING_HOLDERS * LOOKUP_HOLDERS, &pace.room) {
             Some(by_ordinal) => {
                 let values = by_ordinal.most_values(documents);
                 held.add(LISTED_BYTES * values)?;

@@ -2,17 +2,20 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tempfile::TempDir;
 use tideline_corpus::{Corpus, Firm, Shape};
 use tideline_index::{PreparedWrite, RewriteCost, Settings, ShardStore, memory_to_prepare, prepare};
-use tideline_model::{Change, Error, ErrorCode, Operation, Room, Schema, Scope, Snapshot, Value, Write};
+use tideline_model::{
+    Change, Error, ErrorCode, Filter, Operation, Room, Schema, Scope, Snapshot, Value, Write,
+};
 use tideline_postings::{Pacer, run_steps};
 use tideline_runtime::{Disk, RealDisk};
 
-use crate::{HEAP, TURN, bare, patches};
+use crate::{HEAP, TURN, bare, patches, upsert};
 
 const MIB: u64 = 1 << 20;
 /// No estimate counts the buffers of a fixed size with which files are read and written.
@@ -220,6 +223,79 @@ fn a_write_is_indexed_and_read_back_in_pieces_that_take_little() {
             )
         };
         assert!(read.len() > writes.len() && changes(read) == changes(whole_history(&whole)));
+    }
+}
+
+/// The tags of 10,000 documents, of which the first have also been upserted with some. Each round gives most of them
+/// `at_once` more, and takes an earlier one away from a few.
+struct Tagging {
+    folder: TempDir,
+    expected: BTreeMap<String, BTreeSet<usize>>,
+}
+
+impl Tagging {
+    const DOCUMENTS: usize = 10_000;
+
+    fn open(&self) -> ShardStore {
+        let disk = Arc::new(RealDisk::open(self.folder.path().into()).unwrap());
+        ShardStore::open(disk, "shard", Schema::default(), Settings::default()).unwrap()
+    }
+
+    fn amend(
+        &mut self,
+        shard: &ShardStore,
+        remove: Vec<String>,
+        add: Vec<String>,
+        is_named: impl Fn(usize) -> bool,
+    ) {
+        let named = Vec::from_iter((0..Self::DOCUMENTS).filter(|&it| is_named(it)));
+        remove
+            .iter()
+            .for_each(|tag| self.expected.entry(tag.clone()).or_default().retain(|&it| !is_named(it)));
+        add.iter().for_each(|tag| self.expected.entry(tag.clone()).or_default().extend(&named));
+        let all = patches(Self::DOCUMENTS, Operation::Amend { remove, add });
+        apply(shard, prepare(&Schema::default(), &Vec::from_iter(named.iter().map(|&it| all[it].clone()))));
+    }
+
+    fn assert_found_in(&self, shard: &ShardStore) {
+        let view = shard.view(shard.applied());
+        for (tag, expected) in &self.expected {
+            let filter =
+                Filter::In { attribute: "tags".into(), values: [Value::Keyword(tag.clone())].into() };
+            let mut found = BTreeSet::new();
+            for segment in view.segments().unwrap() {
+                let passing = segment.passing(Some(&filter), &|| false).unwrap();
+                found.extend(passing.iter().map(|it| segment.id(it).parse::<usize>().unwrap()));
+            }
+            assert!(found == *expected, "{tag}");
+        }
+    }
+}
+
+#[test]
+fn many_tags_are_saved_within_the_reservation_and_opened_in_the_memory_that_they_keep() {
+    let _turn = TURN.lock();
+    for (rounds, at_once) in [(6, 60), (40, 1)] {
+        let tag = |number: usize| format!("tag {number}");
+        let own = |id| (id < 3000).then(|| ("tags".to_owned(), Value::Keywords(vec![tag(0), "own".into()])));
+        let expected = [tag(0), "own".into()].map(|it| (it, (0..3000).collect())).into();
+        let mut tagging = Tagging { folder: tempfile::tempdir().unwrap(), expected };
+        let shard = tagging.open();
+        let documents = Vec::from_iter((0..Tagging::DOCUMENTS).map(|id| upsert(id, own(id))));
+        apply(&shard, prepare(&Schema::default(), &documents));
+        shard.checkpoint().unwrap();
+        for round in 0..rounds {
+            let new = (round * at_once..(round + 1) * at_once).map(tag).collect();
+            tagging.amend(&shard, Vec::new(), new, |id| id % 7 != round % 7);
+            tagging.amend(&shard, vec![tag(round)], Vec::new(), |id| id % 50 == round);
+            if round + 2 >= rounds || round % 4 == 0 {
+                check("saving tags", || (shard.memory_to_checkpoint(), shard.checkpoint().unwrap()).0);
+            }
+        }
+        tagging.assert_found_in(&shard);
+        drop(shard);
+        check("opening tags", || tagging.open().heap_bytes() + 2 * MIB);
+        tagging.assert_found_in(&tagging.open());
     }
 }
 

@@ -7,13 +7,15 @@
 //! column with only the documents that differ. None of this reads a file, except for very long
 //! lists of keywords.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tideline_model::{Operation, Result, Value};
+use tideline_model::{Operation, Result, Room, Value};
 use tideline_postings::DocSet;
 
 use super::decisions::Decisions;
+use super::fold::Folding;
 use super::log::Log;
 use crate::segment::{Column, Segment};
 
@@ -45,7 +47,9 @@ pub(super) struct Cache {
     old_fold: Option<(usize, Arc<Column>)>,
     last_asked: Option<(usize, PatchedColumns)>,
     /// The fold that is being built in steps.
-    draft: Option<Draft>,
+    folding: Option<Folding>,
+    /// Whether a search has used `old_fold` or worked on `folding` since the last [`Self::release_idle`].
+    has_used_spare: bool,
 }
 
 /// The [`PatchedColumns`] after `seen` operations, while their overlay is being worked out.
@@ -59,7 +63,7 @@ pub(super) struct Draft {
     from: usize,
     decisions: Decisions,
     /// How many values the replayed operations have named.
-    named: usize,
+    pub named: usize,
     /// The documents whose lists were only amended. They keep their upserted keywords, except
     /// where a decision says otherwise.
     amended: Vec<u32>,
@@ -76,30 +80,52 @@ impl Cache {
     /// The attribute's values after `seen` operations. It starts from the nearest fold, and makes a
     /// new one if that is more than `max_unfolded` operations away.
     pub fn columns(&mut self, source: &Source, seen: usize, max_unfolded: usize) -> Result<PatchedColumns> {
-        let must_fold = self.is_far(seen, max_unfolded);
-        if let Some((_, columns)) = self.last_asked.as_ref().filter(|last| last.0 == seen && !must_fold) {
+        while !self.approach(source, seen, max_unfolded, None)? {}
+        let (length, fold) = self.nearest_fold(seen);
+        self.has_used_spare |= self.old_fold.as_ref().is_some_and(|old| old.0 == length);
+        if let Some((_, columns)) = self.last_asked.as_ref().filter(|last| last.0 == seen) {
             return Ok(columns.clone());
         }
-        let mut draft = self.begin(source, seen);
+        let mut draft = Draft::new(seen, fold, source.log.lock().changed_between(length, seen, 0..u32::MAX));
         draft.advance(source, usize::MAX, |_, _| Ok(None))?;
-        self.finish(source, draft, must_fold)
+        let columns = draft.into_columns(source)?;
+        self.last_asked = Some((seen, columns.clone()));
+        Ok(columns)
     }
 
     /// Does one step towards a fold that is at most `max_unfolded` operations from `seen`, and returns
-    /// whether there now is one. All callers work on the same draft, so a fold is built only once, and
-    /// any of them may stop. A draft that was begun for another prefix is finished first.
-    pub fn approach(&mut self, source: &Source, seen: usize, max_unfolded: usize) -> Result<bool> {
+    /// whether there now is one. All callers work on the same fold, so it is built only once, and
+    /// any of them may stop. One that was begun for another prefix is finished first.
+    ///
+    /// Whoever allocates the fold reserves for that in `room`, unless it has reserved beforehand.
+    pub fn approach(
+        &mut self,
+        source: &Source,
+        seen: usize,
+        max_unfolded: usize,
+        room: Option<&Room>,
+    ) -> Result<bool> {
         if !self.is_far(seen, max_unfolded) {
             return Ok(true);
         }
-        let mut draft = self.draft.take().unwrap_or_else(|| self.begin(source, seen));
-        draft.advance(source, STEP_EFFORT, |_, _| Ok(None))?;
-        if !draft.is_complete() {
-            self.draft = Some(draft);
+        self.has_used_spare = true;
+        let bytes = self.folding.as_ref().map_or(0, Folding::bytes_of_next_step);
+        let _allocating = room.map(|room| room.hold_for_cache(bytes)).transpose()?;
+        let mut folding = self.folding.take().map_or_else(|| self.begin(source, seen), Ok)?;
+        let Some(fold) = folding.step(source)? else {
+            self.folding = Some(folding);
             return Ok(false);
-        }
-        self.finish(source, draft, true)?;
+        };
+        self.keep(folding.seen, Arc::new(fold));
         Ok(!self.is_far(seen, max_unfolded))
+    }
+
+    /// Frees the fold for old snapshots, and one that was left half done, if neither was used since the last call.
+    pub fn release_idle(&mut self) {
+        if !take(&mut self.has_used_spare) && (self.old_fold.take().is_some() | self.folding.take().is_some())
+        {
+            self.last_asked = None;
+        }
     }
 
     /// Whether every fold is more than `max_unfolded` operations from `seen`.
@@ -118,36 +144,25 @@ impl Cache {
         folds.min_by_key(|(length, _)| length.abs_diff(seen)).expect("one is always there")
     }
 
-    fn begin(&self, source: &Source, seen: usize) -> Draft {
+    fn begin(&self, source: &Source, seen: usize) -> Result<Folding> {
         let (length, fold) = self.nearest_fold(seen);
-        Draft::new(seen, fold, source.log.lock().changed_between(length, seen, 0..u32::MAX))
-    }
-
-    fn finish(&mut self, source: &Source, draft: Draft, must_fold: bool) -> Result<PatchedColumns> {
-        let seen = draft.seen;
-        let mut columns = draft.into_columns(source)?;
-        if must_fold {
-            columns = self.fold(source.segment.column(source.name)?.as_deref(), seen, &columns);
-        }
-        self.last_asked = Some((seen, columns.clone()));
-        Ok(columns)
+        let changed = source.log.lock().changed_between(length, seen, 0..u32::MAX);
+        Folding::new(source, seen, fold, changed)
     }
 
     /// The size of the columns that are kept.
     pub fn heap_bytes(&self) -> usize {
         let folds = [&self.newest_fold, &self.old_fold].into_iter().flatten().map(|(_, fold)| fold);
-        folds.chain(self.last_asked.iter().map(|(_, last)| &last.overlay)).map(|it| it.heap_bytes()).sum()
+        let columns = folds.chain(self.last_asked.iter().map(|(_, last)| &last.overlay));
+        columns.map(|it| it.heap_bytes()).chain(self.folding.iter().map(Folding::heap_bytes)).sum()
     }
 
-    fn fold(&mut self, upserted: Option<&Column>, seen: usize, columns: &PatchedColumns) -> PatchedColumns {
-        let fold = match columns.fold.as_deref().or(upserted) {
-            Some(below) => Arc::new(below.overlaid(&columns.overlaid, &columns.overlay)),
-            None => columns.overlay.clone(),
-        };
+    fn keep(&mut self, seen: usize, fold: Arc<Column>) {
         let is_newest = self.newest_fold.as_ref().is_none_or(|newest| newest.0 < seen);
         let slot = if is_newest { &mut self.newest_fold } else { &mut self.old_fold };
         *slot = Some((seen, fold.clone()));
-        PatchedColumns { fold: Some(fold), overlaid: DocSet::default(), overlay: Arc::default() }
+        let (overlaid, overlay) = Default::default();
+        self.last_asked = Some((seen, PatchedColumns { fold: Some(fold), overlaid, overlay }));
     }
 }
 
@@ -168,12 +183,27 @@ impl Draft {
         size_of::<u32>() * self.left.len() + NAMED_BYTES * self.named
     }
 
-    pub fn into_columns(self, source: &Source) -> Result<PatchedColumns> {
-        let Self { fold, overlaid, decisions, amended, .. } = self;
-        let own = source.segment.column(source.name)?;
-        let upserted = own.as_deref().filter(|_| !amended.is_empty());
-        let overlay = Arc::new(decisions.applied_to(upserted.unwrap_or(&Column::default()), &amended));
-        Ok(PatchedColumns { fold, overlaid, overlay })
+    /// The length of the keys that the replayed operations have named.
+    pub fn key_bytes(&self) -> usize {
+        self.decisions.key_bytes
+    }
+
+    /// The first document that has yet to be replayed, or the highest number if there is none.
+    pub fn next_document(&self) -> u32 {
+        self.left.as_slice().first().copied().unwrap_or(u32::MAX)
+    }
+
+    pub fn into_columns(mut self, source: &Source) -> Result<PatchedColumns> {
+        let overlay = Arc::new(self.take_overlay(&source.segment.column(source.name)?.unwrap_or_default()));
+        Ok(PatchedColumns { fold: self.fold, overlaid: self.overlaid, overlay })
+    }
+
+    /// The values of the documents that have been replayed since the last call.
+    pub fn take_overlay(&mut self, upserted: &Column) -> Column {
+        let (decisions, amended, nothing) =
+            (take(&mut self.decisions), take(&mut self.amended), Column::default());
+        self.named = 0;
+        decisions.applied_to(if amended.is_empty() { &nothing } else { upserted }, &amended)
     }
 
     /// Replays the operations of more documents, until that has taken `most_effort` or none is left. If the log's

@@ -32,6 +32,8 @@ pub(super) struct Decisions {
     named: Vec<usize>,
     /// The steps of the current document.
     current: Vec<Step>,
+    /// The length of all keys together.
+    pub key_bytes: usize,
 }
 
 /// An operation, as the ranges of `Decisions::named` that it removes and then adds.
@@ -93,7 +95,8 @@ impl Decisions {
     fn name(&mut self, keys: Vec<Vec<u8>>) -> Range<usize> {
         let start = self.named.len();
         for key in keys {
-            self.named.push(*self.numbers.entry(key).or_insert_with(|| {
+            self.named.push(*self.numbers.entry(key).or_insert_with_key(|key| {
+                self.key_bytes += key.len();
                 self.holders.push(Vec::new());
                 self.holders.len() - 1
             }));
@@ -105,12 +108,14 @@ impl Decisions {
     /// decisions applied. `kept` must be in ascending order.
     pub fn applied_to(&self, upserted: &Column, kept: &[u32]) -> Column {
         let kept_set: DocSet = kept.iter().copied().collect();
-        let mut column = Column::default();
+        let (mut column, span) = (Column::default(), kept_set.bounds());
         let named = self.numbers.iter().sorted_unstable();
         for either in upserted.lists().merge_join_by(named, |old, new| old.0.cmp(new.0)) {
             let (old, new) = either.left_and_right();
             let key = old.map(|old| old.0).or(new.map(|new| &new.0[..])).expect("one of the two has the key");
             let all = old.map_or(&[][..], |old| old.1);
+            let [start, end] = [span.start, span.end].map(|limit| all.partition_point(|&it| it < limit));
+            let all = &all[start..end];
             let held = match all.len() > HOLDERS_PER_PROBE * kept.len() {
                 true => Either::Left(kept.iter().filter(|ordinal| all.binary_search(ordinal).is_ok())),
                 false => Either::Right(all.iter().filter(|&&holder| kept_set.contains(holder))),
@@ -123,7 +128,7 @@ impl Decisions {
             });
             column.push(key, holders);
         }
-        column
+        column.shrunk()
     }
 }
 

@@ -11,6 +11,7 @@
 
 mod columns;
 mod decisions;
+mod fold;
 mod log;
 mod of_document;
 mod partial;
@@ -26,7 +27,7 @@ use std::sync::{Arc, OnceLock};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tideline_model::{Edit, Operation, Result, Snapshot, Value};
-use tideline_postings::{DROPPED, DocSet, Pacer, run_steps};
+use tideline_postings::{DROPPED, DocSet, Pacer};
 
 pub(crate) use columns::PatchedColumns;
 use columns::{Cache, STEP_EFFORT, Source};
@@ -35,6 +36,7 @@ pub(crate) use log::logged_bytes;
 pub(crate) use of_document::DocumentPatches;
 use partial::{Moment, Partial, Partials};
 use settled::{Settled, Stored};
+use thinning::Thinning;
 
 use crate::folder::SavedLog;
 use crate::segment::Segment;
@@ -42,8 +44,6 @@ use crate::segment::Segment;
 /// No attribute can have this name. A patch that names none is logged under it, since it still counts as a change
 /// for a conditional write.
 const NO_ATTRIBUTE: &str = "";
-/// What a settled operation takes while it is sorted and packed again.
-const UNPACKED_BYTES: usize = 56;
 /// While an overlay is made, its values are also in their operations, and in the decisions.
 const COPIES_OF_VALUES: usize = 3;
 /// A search makes no fold if its documents lie within the segment's ordinals divided by this.
@@ -105,11 +105,16 @@ impl PatchLog {
         let parts =
             inputs.flat_map(|(log, new)| log.settled_parts().map(move |(name, it)| (name, (it, new))));
         Self::of_settled(parts.into_group_map().into_iter().map(|(name, parts)| {
-            let moved = parts.iter().flat_map(|(settled, new_ordinals)| {
-                let all = settled.all().map(|(number, old, it)| (number, new_ordinals[old as usize], it));
-                all.filter(|entry| entry.1 != DROPPED)
+            let documents = parts.iter().flat_map(|(settled, new_ordinals)| {
+                settled
+                    .documents()
+                    .map(move |(old, entries)| (new_ordinals[old as usize], &**settled, entries))
             });
-            (name, Arc::new(Settled::new(moved.sorted_by_key(|entry| entry.1))))
+            let moved = documents.filter(|it| it.0 != DROPPED).sorted_unstable_by_key(|it| it.0);
+            let entries = moved.as_slice().iter().flat_map(|(new, settled, entries)| {
+                settled.entries(entries.clone()).map(|(number, _, it)| (number, *new, it))
+            });
+            (name, Arc::new(Settled::new(entries)))
         }))
     }
 
@@ -191,13 +196,12 @@ impl PatchLog {
             if operations.is_empty() {
                 return (name, old);
             }
+            operations.sort_unstable_by_key(|&(number, ordinal, _)| (ordinal, number));
             let changed: DocSet = operations.iter().map(|logged| logged.1).collect();
-            let earlier = old.all().filter(|entry| changed.contains(entry.1));
-            operations.extend(earlier.map(|(number, ordinal, it)| (number, ordinal, it.clone())));
-            let thinned = thinning::thinned(segment, &name, operations);
-            let thinned = thinned.iter().map(|(number, ordinal, it)| (*number, *ordinal, it));
-            let kept = old.all().filter(|entry| !changed.contains(entry.1));
-            (name, Arc::new(Settled::new(kept.merge_by(thinned, |a, b| a.1 < b.1))))
+            let new = operations.iter().map(|(number, ordinal, it)| (*number, *ordinal, it));
+            let all = old.all().merge_by(new, |old, new| old.1 <= new.1);
+            let thinning = Thinning::of(segment, &name, all.clone(), &changed);
+            (name, Arc::new(Settled::new(thinning.applied_to(all))))
         }))
     }
 
@@ -264,7 +268,14 @@ impl PatchLog {
 
     /// Frees the values of old snapshots and of single matters that nothing has asked for since the last call.
     pub fn release_idle(&self) {
-        self.attributes().iter().for_each(|(_, attribute)| attribute.partials.release_idle());
+        for (_, attribute) in self.attributes() {
+            attribute.partials.release_idle();
+            // A cache that is locked is in use.
+            if let Some(mut cache) = attribute.cache.try_lock() {
+                cache.release_idle();
+                attribute.cached_bytes.store(cache.heap_bytes(), Relaxed);
+            }
+        }
     }
 
     pub fn heap_bytes(&self) -> u64 {
@@ -281,9 +292,16 @@ impl PatchLog {
         copies as u64 + self.memory_to_repack()
     }
 
-    /// The part of that which is taken only while one attribute's settled operations are unpacked.
+    /// The part of that which is taken only while the settled operations are packed again and saved.
     pub fn memory_to_repack(&self) -> u64 {
-        self.settled_parts().map(|(_, it)| UNPACKED_BYTES * it.count()).max().unwrap_or(0) as u64
+        self.settled_parts().map(|(_, it)| it.memory_to_repack()).sum::<usize>() as u64
+    }
+
+    /// The most that it adds to settle this log or to replace one of its folds. The old ones stay until then.
+    pub fn memory_to_settle(&self) -> u64 {
+        let unsettled_bytes = self.bytes().1;
+        let folds = self.attributes().into_iter().map(|(_, it)| it.cached_bytes.load(Relaxed));
+        self.memory_to_repack().max(folds.max().unwrap_or(0) as u64) + unsettled_bytes as u64
     }
 
     fn append(&self, name: &str, operations: Vec<Logged>) {
@@ -367,9 +385,8 @@ impl Patched<'_> {
             (Source { segment: self.segment, name, log: &attribute.log }, pace.room.held());
         loop {
             let is_done = match &way {
-                Way::Whole(seen) => {
-                    attribute.with_cache(|it| it.approach(&source, *seen, self.max_unfolded))?
-                }
+                Way::Whole(seen) => attribute
+                    .with_cache(|it| it.approach(&source, *seen, self.max_unfolded, Some(&pace.room)))?,
                 Way::Partial(partial) => {
                     let reserve = &mut |bytes| held.grow_to(COPIES_OF_VALUES * bytes);
                     let is_done = partial.step(self, &attribute, &source, reserve)?.is_some();
@@ -416,11 +433,13 @@ impl Segment {
         if self.removals.is_history() {
             return Ok(());
         }
-        let (log, all) = (self.patch_log(), DocSet::range(0..self.rows.documents()));
+        let log = self.patch_log();
         let snapshot = snapshot.max(log.floor);
         let patched = Patched { segment: self, log: &log, snapshot, shard: &[], max_unfolded: 0 };
         for (name, _) in log.attributes() {
-            run_steps(patched.fold_in_steps(&name, &all, &mut Pacer::default()), &|| false)?;
+            let Some((attribute, Moment::Seen(seen))) = patched.moment(&name) else { continue };
+            let source = Source { segment: self, name: &name, log: &attribute.log };
+            while !attribute.with_cache(|it| it.approach(&source, seen, 0, None))? {}
         }
         Ok(())
     }

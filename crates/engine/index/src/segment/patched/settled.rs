@@ -1,7 +1,6 @@
 //! The settled part of an attribute's log: the operations up to some write, thinned, and packed in the order of
 //! their documents. Each takes a few bytes, since equal operations are kept once.
 
-use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,13 +9,16 @@ use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Operation, Snapshot, partition_point};
 use tideline_postings::DocSet;
 
-use crate::segment::integers::Integers;
+use crate::segment::integers::{Integers, Packer};
 
 /// Like [`super::Logged`], with a borrowed operation.
 pub(super) type Borrowed<'a> = (Snapshot, u32, &'a Arc<Operation>);
 
 /// What an operation takes besides [`Operation::bytes`]: a pointer, and the counts of its `Arc`.
 const SHARING_BYTES: usize = 24;
+/// The new entries are in memory as they are kept, as [`Stored`], and encoded in a buffer that grows.
+const COPIES_WHILE_SAVED: usize = 4;
+const MOVED_DOCUMENT_BYTES: usize = 64;
 
 /// A document's entries give its value at every snapshot that sees the last of them. For earlier ones they may not.
 #[derive(Default)]
@@ -50,37 +52,32 @@ pub(super) struct Stored {
 }
 
 impl Settled {
-    /// The entries must come in the order of their ordinals and then numbers.
-    pub fn new<'a>(entries: impl Iterator<Item = Borrowed<'a>>) -> Self {
-        let (mut ordinals, mut numbers, mut places) = (Vec::new(), Vec::new(), Vec::new());
+    /// The entries must come in the order of their ordinals and then numbers. They are read twice and never listed,
+    /// since a list would take many times the memory of the result.
+    pub fn new<'a>(entries: impl Iterator<Item = Borrowed<'a>> + Clone) -> Self {
         let (mut operations, mut by_address, mut by_content) =
             (Vec::new(), HashMap::default(), HashMap::default());
-        for (number, ordinal, operation) in entries {
-            let place = match by_address.entry(Arc::as_ptr(operation)) {
-                Entry::Occupied(known) => *known.get(),
-                Entry::Vacant(new) => {
-                    let content = Digest::of(&tideline_codec::encode(operation));
-                    *new.insert(*by_content.entry(content).or_insert_with(|| {
-                        operations.push(operation.clone());
-                        operations.len() as u32 - 1
-                    }))
-                }
-            };
-            ordinals.push(ordinal);
-            numbers.push(number);
-            places.push(place);
+        let (mut count, mut last_ordinal, mut first, mut last) = (0, 0, Snapshot(u64::MAX), Snapshot(0));
+        for (number, ordinal, operation) in entries.clone() {
+            by_address.entry(Arc::as_ptr(operation)).or_insert_with(|| {
+                *by_content.entry(Digest::of(&tideline_codec::encode(operation))).or_insert_with(|| {
+                    operations.push(operation.clone());
+                    operations.len() as u32 - 1
+                })
+            });
+            (count, last_ordinal, first, last) = (count + 1, ordinal, first.min(number), last.max(number));
         }
-        let first = numbers.iter().copied().min().unwrap_or_default();
-        let mut settled = Self {
-            count: ordinals.len() as u32,
-            ordinals: Integers::of(&ordinals),
-            numbers: Integers::packed(numbers.iter().map(|number| number.0 - first.0)),
-            places: Integers::of(&places),
-            operations,
-            first,
-            last: numbers.into_iter().max().unwrap_or_default(),
-            heap_bytes: 0,
-        };
+        drop(by_content);
+        let first = first.min(last);
+        let highest = [last_ordinal.into(), last.0 - first.0, operations.len().saturating_sub(1) as u64];
+        let mut arrays = highest.map(|highest| Packer::new(count, highest));
+        for (number, ordinal, operation) in entries {
+            let values = [ordinal.into(), number.0 - first.0, by_address[&Arc::as_ptr(operation)].into()];
+            arrays.iter_mut().zip(values).for_each(|(array, value)| array.push(value));
+        }
+        let [ordinals, numbers, places] = arrays.map(Packer::finish);
+        let count = count as u32;
+        let mut settled = Self { count, ordinals, numbers, places, operations, first, last, heap_bytes: 0 };
         settled.measure();
         settled
     }
@@ -125,13 +122,29 @@ impl Settled {
         self.count as usize
     }
 
-    pub fn entries(&self, entries: Range<usize>) -> impl DoubleEndedIterator<Item = Borrowed<'_>> {
+    pub fn entries(&self, entries: Range<usize>) -> impl DoubleEndedIterator<Item = Borrowed<'_>> + Clone {
         let operation = |entry| &self.operations[self.places.get(entry as u32) as usize];
         entries.map(move |entry| (self.number(entry), self.ordinal(entry), operation(entry)))
     }
 
-    pub fn all(&self) -> impl Iterator<Item = Borrowed<'_>> {
+    pub fn all(&self) -> impl Iterator<Item = Borrowed<'_>> + Clone {
         self.entries(0..self.count())
+    }
+
+    /// Each document's ordinal, with its entries.
+    pub fn documents(&self) -> impl Iterator<Item = (u32, Range<usize>)> {
+        let beginning_at = |start| {
+            let ordinal = (start < self.count()).then(|| self.ordinal(start))?;
+            Some((ordinal, self.of_documents(ordinal..ordinal + 1, start)))
+        };
+        std::iter::successors(beginning_at(0), move |(_, entries)| beginning_at(entries.end))
+    }
+
+    /// About the most that it takes to make a thinned copy, in any order of the documents, and to encode that.
+    pub fn memory_to_repack(&self) -> usize {
+        let documents =
+            self.count().checked_sub(1).map_or(0, |last| self.count().min(self.ordinal(last) as usize));
+        COPIES_WHILE_SAVED * self.heap_bytes + self.count() + MOVED_DOCUMENT_BYTES * documents
     }
 
     /// The entries of the documents in a range. The caller knows that none is before `from`.

@@ -7,51 +7,93 @@
 //!
 //! No others are combined, since a million documents may share one operation, and each would get a copy.
 
+use std::cell::OnceCell;
+use std::iter::repeat_n;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use tideline_model::{Operation, Value};
+use tideline_postings::DocSet;
 
-use super::{Logged, logged_bytes};
+use super::logged_bytes;
+use super::settled::Borrowed;
 use crate::segment::{Column, Segment};
 
 /// A document with fewer operations than this keeps them all.
 const LEAST_THINNED: usize = 3;
 
-/// Those of an attribute's operations that are enough to give each document the same value. They include
-/// each document's last, so they also tell when it was last patched. They are in the order of ordinal and number.
-pub(super) fn thinned(segment: &Segment, name: &str, mut operations: Vec<Logged>) -> Vec<Logged> {
-    operations.sort_unstable_by_key(|&(number, ordinal, _)| (ordinal, number));
-    // Thinning only saves memory, so it can wait until the column can be read.
-    let Ok(column) = segment.column_in_passing(name) else { return operations };
-    let mut thinner = Thinner {
-        segment,
-        name,
-        column: column.as_deref(),
-        numbers: HashMap::default(),
-        words: Vec::new(),
-        holders: Vec::new(),
-        steps: HashMap::default(),
-    };
-    let mut sharers = None;
-    let mut kept = Vec::new();
-    for all in operations.chunk_by(|a, b| a.1 == b.1) {
-        let chain = &all[all.iter().rposition(|logged| logged.2.is_absolute()).unwrap_or(0)..];
-        if chain.len() < LEAST_THINNED {
-            kept.extend_from_slice(chain);
-            continue;
-        }
-        match thinner.needed(chain) {
-            Some(needed) => kept.extend(chain.iter().zip(needed).filter(|it| it.1).map(|it| it.0.clone())),
-            None => {
-                let sharers = sharers.get_or_insert_with(|| operations.iter().counts_by(|it| address(&it.2)));
-                let own_bytes = |it: &Logged| logged_bytes(&it.2) + it.2.bytes() / sharers[&address(&it.2)];
-                kept.extend(thinner.combined(chain, own_bytes).unwrap_or_else(|| chain.to_vec()));
+/// Which of an attribute's operations are enough to give each document the same value. They include
+/// each document's last, so they also tell when it was last patched.
+#[derive(Default)]
+pub(super) struct Thinning {
+    /// For each entry by its place. Any beyond the end is kept.
+    is_kept: Vec<bool>,
+    /// The amendments that take the places of some entries.
+    combined: HashMap<usize, Arc<Operation>>,
+}
+
+impl Thinning {
+    /// The entries are in the order of ordinal and number. Only those of the `changed` documents are looked at.
+    pub fn of<'a>(
+        segment: &Segment,
+        name: &str,
+        entries: impl Iterator<Item = Borrowed<'a>> + Clone,
+        changed: &DocSet,
+    ) -> Self {
+        // Thinning only saves memory, so it can wait until the column can be read.
+        let Ok(column) = segment.column_in_passing(name) else { return Self::default() };
+        let (numbers, words, holders, steps) = Default::default();
+        let mut thinner =
+            Thinner { segment, name, column: column.as_deref(), numbers, words, holders, steps };
+        let mut thinning = Self { is_kept: Vec::with_capacity(entries.size_hint().0), ..Self::default() };
+        let (sharers, mut all) = (OnceCell::new(), Vec::new());
+        let own_bytes = |it: &Borrowed| {
+            let sharers = sharers.get_or_init(|| entries.clone().counts_by(|it| address(it.2)));
+            logged_bytes(it.2) + it.2.bytes() / sharers[&address(it.2)]
+        };
+        for (ordinal, of_document) in &entries.clone().chunk_by(|entry| entry.1) {
+            if changed.contains(ordinal) {
+                all.clear();
+                of_document.for_each(|entry| all.push(entry));
+                thinning.add_document(&mut thinner, &all, own_bytes);
+            } else {
+                thinning.is_kept.extend(of_document.map(|_| true));
             }
         }
+        thinning
     }
-    kept
+
+    fn add_document<'a>(
+        &mut self,
+        thinner: &mut Thinner<'a>,
+        all: &[Borrowed<'a>],
+        own_bytes: impl Fn(&Borrowed) -> usize,
+    ) {
+        let replaced = all.iter().rposition(|entry| entry.2.is_absolute()).unwrap_or(0);
+        self.is_kept.extend(repeat_n(false, replaced));
+        let chain = &all[replaced..];
+        if chain.len() < LEAST_THINNED {
+            self.is_kept.extend(repeat_n(true, chain.len()));
+        } else if let Some(needed) = thinner.needed(chain) {
+            self.is_kept.extend(needed);
+        } else if let Some(combined) = thinner.combined(chain, own_bytes) {
+            self.is_kept.extend(chain[..chain.len() - 1].iter().map(|entry| entry.2.is_absolute()));
+            self.combined.insert(self.is_kept.len(), Arc::new(combined));
+            self.is_kept.push(true);
+        } else {
+            self.is_kept.extend(repeat_n(true, chain.len()));
+        }
+    }
+
+    /// What is left of the same entries.
+    pub fn applied_to<'a>(
+        &'a self,
+        entries: impl Iterator<Item = Borrowed<'a>> + Clone,
+    ) -> impl Iterator<Item = Borrowed<'a>> + Clone {
+        let kept = entries.enumerate().filter(|(place, _)| self.is_kept.get(*place) != Some(&false));
+        kept.map(|(place, (number, ordinal, it))| (number, ordinal, self.combined.get(&place).unwrap_or(it)))
+    }
 }
 
 /// Numbers the keywords, so that each operation's are read only once, however long they are.
@@ -83,10 +125,10 @@ struct Deciders {
 impl<'a> Thinner<'a> {
     /// Whether each of one document's operations is needed, or `None` if its list might fill up. Only the
     /// first may be absolute.
-    fn needed(&mut self, chain: &'a [Logged]) -> Option<Vec<bool>> {
+    fn needed(&mut self, chain: &[Borrowed<'a>]) -> Option<Vec<bool>> {
         let (_, ordinal, first) = chain.first()?;
-        chain.iter().for_each(|logged| self.read(&logged.2));
-        let steps = Vec::from_iter(chain.iter().map(|logged| &self.steps[&address(&logged.2)]));
+        chain.iter().for_each(|logged| self.read(logged.2));
+        let steps = Vec::from_iter(chain.iter().map(|logged| &self.steps[&address(logged.2)]));
         let deciders = deciders(&steps);
         let addable = steps.iter().flat_map(|step| &step.add).collect::<HashSet<_>>().len();
         if self.may_fill_up(*ordinal, first, addable) {
@@ -111,22 +153,22 @@ impl<'a> Thinner<'a> {
         Some(needed)
     }
 
-    /// The chain, which must have been read, with one amendment in place of all. It is `None` unless that takes less
+    /// One amendment that does what all those of the chain do, which must have been read. It is `None` unless that takes less
     /// than the `own_bytes` of the amendments, which leave out what other documents share.
-    fn combined(&self, chain: &[Logged], own_bytes: impl Fn(&Logged) -> usize) -> Option<Vec<Logged>> {
+    fn combined(&self, chain: &[Borrowed], own_bytes: impl Fn(&Borrowed) -> usize) -> Option<Operation> {
         let (absolute, amendments) = chain.split_at(usize::from(chain[0].2.is_absolute()));
-        let &(number, ordinal, _) = amendments.last()?;
+        let &(_, ordinal, _) = amendments.last()?;
         let (length, held) = match absolute {
             [(.., set)] => self.steps.get(&address(set)).map(|it| (it.add.len(), it.add.clone()))?,
             _ => self.upserted_list(ordinal)?,
         };
-        let step = net_step(length, held, amendments.iter().map(|logged| &self.steps[&address(&logged.2)]));
+        let step = net_step(length, held, amendments.iter().map(|logged| &self.steps[&address(logged.2)]));
         let named = step.remove.iter().chain(&step.add);
         let bytes: usize = named.map(|&word| size_of::<String>() + self.words[word].len()).sum();
         (bytes < amendments.iter().map(own_bytes).sum()).then(|| {
             let [remove, add] =
                 [step.remove, step.add].map(|all| all.iter().map(|&word| self.words[word].into()).collect());
-            [absolute, &[(number, ordinal, Arc::new(Operation::Amend { remove, add }))]].concat()
+            Operation::Amend { remove, add }
         })
     }
 
