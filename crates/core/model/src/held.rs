@@ -55,6 +55,10 @@ impl Room {
 }
 
 impl Held {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Reserves so many more bytes. Call it before they are allocated.
     #[inline]
     pub fn add(&mut self, bytes: usize) -> Result<()> {

@@ -27,6 +27,17 @@ fn a_word_far_longer_than_a_stem_is_not_stemmed() {
     assert_eq!(result.recv_timeout(Duration::from_secs(60)), Ok(false));
 }
 
+/// Looking back over the marks for each breve would take hours.
+#[test]
+fn a_word_with_many_marks_is_folded_in_one_pass() {
+    let (sender, result) = mpsc::channel();
+    let marks = "\u{483}".repeat(300_000);
+    let words = ["a", "и"].map(|letter| format!("{letter}{marks}{}", "\u{306}".repeat(300_000)));
+    std::thread::spawn(move || sender.send(words.map(|word| TokenRule::V3.fold(&word).into_owned())));
+    let expected = [format!("a{marks}"), format!("и{marks}\u{306}")];
+    assert!(result.recv_timeout(Duration::from_secs(60)) == Ok(expected));
+}
+
 #[test]
 fn the_test_of_one_long_word_or_keyword_takes_many_steps() {
     let pattern = || format!("*{}b*", "a".repeat(200));

@@ -33,7 +33,7 @@ impl View {
             let change = self.paced_change(found, pace).await?;
             collector.add(number, self.author_of(found)?, change, pace).await?;
         }
-        Ok(collector.finish())
+        collector.finish(pace).await
     }
 
     fn has_had_document(&self, id: &DocId) -> Result<bool> {

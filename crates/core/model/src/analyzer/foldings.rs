@@ -33,11 +33,17 @@ pub fn listed(c: char) -> Option<&'static str> {
 /// The folded token. Nothing is left of one that had only tatweels.
 pub fn fold(token: &str) -> String {
     let mut folded = String::with_capacity(token.len());
+    // Decomposing can sort other marks between a letter and its breve. Each is looked at only once.
+    let (mut looked_at, mut is_bare_i) = (0, false);
+    let mut takes_breve = |folded: &str| {
+        let last = folded[looked_at..].chars().rfind(|&c| c == BREVE || !is_mark(c));
+        (looked_at, is_bare_i) = (folded.len(), last.map_or(is_bare_i, |last| last == 'и'));
+        is_bare_i
+    };
     for c in token.nfd() {
         match c {
             _ if c.is_ascii() => folded.push(c),
-            // Decomposing can sort another mark in between.
-            BREVE if folded.trim_end_matches(|c| c != BREVE && is_mark(c)).ends_with('и') => folded.push(c),
+            BREVE if takes_breve(&folded) => folded.push(c),
             _ if is_dropped(c) => {}
             // A mark that stood on a leading tatweel has no letter left.
             _ if folded.is_empty() && is_mark(c) => {}
@@ -79,4 +85,36 @@ fn is_dropped(c: char) -> bool {
 fn ascii_digit(digit: char) -> char {
     let before = ('\0'..digit).rev().take_while(|&c| is_digit(c)).count();
     char::from(b'0' + (before % 10) as u8)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Folds each character alone, and looks back over all that it has for each breve.
+    fn fold_slowly(token: &str) -> String {
+        let mut folded = String::new();
+        for c in token.nfd() {
+            match c {
+                BREVE if folded.trim_end_matches(|c| c != BREVE && is_mark(c)).ends_with('и') => {
+                    folded.push(c)
+                }
+                _ if is_mark(c) && !is_dropped(c) && !folded.is_empty() => folded.push(c),
+                _ => folded.extend(fold(c.encode_utf8(&mut [0; 4])).nfd()),
+            }
+        }
+        folded.nfc().collect()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(4000))]
+        #[test]
+        fn a_breve_stays_where_looking_back_would_keep_it(
+            token in "[aийѝёæ٣\u{640}\u{306}\u{306}\u{301}\u{483}\u{3099}\u{93e}]{0,10}",
+        ) {
+            prop_assert_eq!(fold(&token), fold_slowly(&token));
+        }
+    }
 }

@@ -158,7 +158,7 @@ impl Filter {
     }
 
     /// What a clause keeps on the heap, besides the clauses inside it.
-    fn own_bytes(&self) -> usize {
+    pub(crate) fn own_bytes(&self) -> usize {
         match self {
             Filter::In { attribute, values } => {
                 attribute.len() + values.iter().map(|it| size_of::<Value>() + it.bytes()).sum::<usize>()

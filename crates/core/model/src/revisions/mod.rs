@@ -6,14 +6,15 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessFilter, Author, Change, Digest, Document, Pacer, Result, Schema, Snapshot, ValidatedAccessFilter,
-    Value,
+    AccessFilter, Author, Change, Digest, Document, Operation, Pacer, Patch, Result, Schema, Snapshot,
+    ValidatedAccessFilter, Value,
 };
 
 /// What a revision counts for in a page, besides its values.
@@ -78,6 +79,12 @@ pub struct RevisionCollector<'a> {
     told: State,
     /// It is `None` while the caller may know of no revision, on any page.
     page: Option<Revisions>,
+    /// The attributes that the filter tests.
+    tested: BTreeSet<String>,
+    /// The last patches, if they leave those alone, and their size. Each revision takes a pass over the document, so
+    /// those that can't be on the page are applied together.
+    waiting: Vec<(Snapshot, Option<Author>, Patch)>,
+    waiting_bytes: usize,
 }
 
 /// A document's id and attributes, and the digest of its text if it has one.
@@ -90,10 +97,69 @@ struct State {
 impl<'a> RevisionCollector<'a> {
     pub fn new(query: &'a RevisionQuery) -> Result<Self> {
         let access_filter = query.access_filter.as_ref().map(|it| it.validate(&query.schema)).transpose()?;
-        Ok(Self { query, access_filter, current: None, told: State::default(), page: None })
+        let tested = access_filter.as_ref().map(ValidatedAccessFilter::attributes).unwrap_or_default();
+        let (current, told, page, waiting) = Default::default();
+        Ok(Self { query, access_filter, current, told, page, tested, waiting, waiting_bytes: 0 })
     }
 
     pub async fn add(
+        &mut self,
+        number: Snapshot,
+        author: Option<Author>,
+        change: Change,
+        pace: &mut Pacer,
+    ) -> Result<()> {
+        match change {
+            Change::Patch(patch) if !patch.edit.operations().any(|(name, _)| self.tested.contains(name)) => {
+                let is_first_unasked =
+                    self.waiting.last().is_some_and(|it| self.is_asked(it.0) != self.is_asked(number));
+                if is_first_unasked || self.waiting_bytes > RevisionQuery::PAGE_BYTES {
+                    self.add_waiting(pace).await?;
+                }
+                self.waiting_bytes += size_of::<Patch>() + patch.edit.bytes();
+                self.waiting.push((number, author, patch));
+                pace.spend(REVISION_BYTES).await;
+                Ok(())
+            }
+            change => {
+                self.add_waiting(pace).await?;
+                self.add_now(number, author, change, pace).await
+            }
+        }
+    }
+
+    async fn add_waiting(&mut self, pace: &mut Pacer) -> Result<()> {
+        let mut waiting = std::mem::take(&mut self.waiting);
+        let is_listed = waiting.first().is_some_and(|it| self.is_asked(it.0));
+        let bytes = std::mem::take(&mut self.waiting_bytes);
+        let Some((state, is_visible)) = &mut self.current else { return Ok(()) };
+        // One more than fits is listed, which tells the page that it has older ones.
+        let listed = if is_listed && *is_visible { self.query.limit + 1 } else { 0 };
+        let skipped = Vec::from_iter(waiting.drain(..waiting.len().saturating_sub(listed)));
+        if !skipped.is_empty() {
+            let operations = skipped.iter().flat_map(|it| it.2.edit.operations()).into_group_map();
+            for (name, operations) in operations.into_iter().sorted_by_key(|it| it.0) {
+                let attributes = &mut state.document.attributes;
+                let value =
+                    Operation::apply_all(attributes.remove(name), operations.into_iter().map(Arc::as_ref));
+                attributes.extend(value.map(|value| (name.to_owned(), value)));
+            }
+            if *is_visible {
+                self.told = state.clone();
+            }
+            pace.spend(bytes + state.document.total_bytes()).await;
+        }
+        for (number, author, patch) in waiting {
+            self.add_now(number, author, Change::Patch(patch), pace).await?;
+        }
+        Ok(())
+    }
+
+    fn is_asked(&self, number: Snapshot) -> bool {
+        self.query.before.is_none_or(|before| number < before)
+    }
+
+    async fn add_now(
         &mut self,
         number: Snapshot,
         author: Option<Author>,
@@ -116,9 +182,10 @@ impl<'a> RevisionCollector<'a> {
     }
 
     /// The page, or `None` if the id has had no document that the caller may know of.
-    pub fn finish(mut self) -> Option<Revisions> {
+    pub async fn finish(mut self, pace: &mut Pacer) -> Result<Option<Revisions>> {
+        self.add_waiting(pace).await?;
         self.end_version();
-        self.page
+        Ok(self.page)
     }
 
     /// What the change does, and the state after it. `None` if there is nothing to tell.
@@ -164,8 +231,9 @@ impl<'a> RevisionCollector<'a> {
 
     fn tell(&mut self, number: Snapshot, kind: RevisionKind, author: Option<Author>, state: State) {
         let old = std::mem::replace(&mut self.told, state);
+        let is_asked = self.is_asked(number);
         let page = self.page.get_or_insert_default();
-        if self.query.before.is_some_and(|before| number >= before) {
+        if !is_asked {
             return;
         }
         // A removal lists nothing, since it takes all.

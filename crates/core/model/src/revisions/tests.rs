@@ -18,17 +18,16 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     prop::collection::vec(step, 0..14)
 }
 
-fn page_of(steps: &[Step], is_confined: bool, before: Option<Snapshot>, limit: usize) -> Option<Revisions> {
+fn query_of(is_confined: bool, before: Option<Snapshot>, limit: usize) -> RevisionQuery {
     let attributes =
         [("mark".into(), AttributeKind::Boolean), ("note".into(), AttributeKind::Integer)].into();
     let unmarked = Filter::In { attribute: "mark".into(), values: [Value::Boolean(false)].into() };
     let access_filter = is_confined.then(|| AccessFilter::new(unmarked).unwrap());
-    let query = RevisionQuery {
-        schema: Schema { attributes, ..Schema::default() }.into(),
-        access_filter,
-        before,
-        limit,
-    };
+    RevisionQuery { schema: Schema { attributes, ..Schema::default() }.into(), access_filter, before, limit }
+}
+
+fn page_of(steps: &[Step], is_confined: bool, before: Option<Snapshot>, limit: usize) -> Option<Revisions> {
+    let query = query_of(is_confined, before, limit);
     let mut collector = RevisionCollector::new(&query).unwrap();
     for (number, &step) in (0..).zip(steps) {
         let values =
@@ -47,7 +46,7 @@ fn page_of(steps: &[Step], is_confined: bool, before: Option<Snapshot>, limit: u
         run_steps(collector.add(Snapshot(number as u64), None, change, &mut Pacer::default()), &|| false)
             .unwrap();
     }
-    collector.finish()
+    run_steps(collector.finish(&mut Pacer::default()), &|| false).unwrap()
 }
 
 /// Whether the document is marked after these steps, or `None` if there is none.
@@ -67,6 +66,46 @@ fn may_be_told(steps: &[Step], place: usize) -> bool {
         && (place + 1..=steps.len())
             .filter(ends_a_version)
             .all(|next| mark_after(&steps[..next]) != Some(true))
+}
+
+/// Mostly patches of `tags`, which no filter tests.
+fn changes() -> impl Strategy<Value = Vec<Change>> {
+    let patch = |name: &str, operation| {
+        Change::Patch(Patch::new("".into(), Edit::new([(name.into(), operation)].into())))
+    };
+    let tags = || prop::collection::vec("[a-d]", 0..3);
+    let upsert =
+        |mark| Document { attributes: [("mark".into(), Value::Boolean(mark))].into(), ..Document::default() };
+    let change = prop_oneof![
+        3 => any::<bool>().prop_map(move |mark| Change::Upsert(upsert(mark))),
+        3 => any::<bool>().prop_map(move |mark| patch("mark", Operation::Set(Value::Boolean(mark)))),
+        20 => (tags(), tags()).prop_map(move |(remove, add)| patch("tags", Operation::Amend { remove, add })),
+        1 => Just(patch("tags", Operation::Unset)),
+        1 => Just(Change::Delete("".into())),
+        1 => Just(Change::Purge("".into())),
+    ];
+    prop::collection::vec(change, 0..30)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+    #[test]
+    fn patches_that_are_applied_together_give_the_same_page(
+        changes in changes(), is_confined: bool, before in prop::option::of(0..30u64), limit in 1..4usize,
+    ) {
+        let query = query_of(is_confined, before.map(Snapshot), limit);
+        let page = async |may_wait| {
+            let (mut collector, pace) = (RevisionCollector::new(&query)?, &mut Pacer::default());
+            for (number, change) in (0..).map(Snapshot).zip(changes.clone()) {
+                match may_wait {
+                    true => collector.add(number, None, change, pace).await?,
+                    false => collector.add_now(number, None, change, pace).await?,
+                }
+            }
+            collector.finish(pace).await
+        };
+        prop_assert_eq!(run_steps(page(true), &|| false), run_steps(page(false), &|| false));
+    }
 }
 
 proptest! {

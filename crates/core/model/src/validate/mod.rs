@@ -6,6 +6,7 @@
 
 mod attributes;
 mod edit;
+mod effort;
 mod filter;
 mod passages;
 mod report;
@@ -178,8 +179,9 @@ impl Schema {
         if among.clauses().any(crate::grant::needs_index) {
             return Err(Error::invalid("it may test attributes only"));
         }
-        let required = Vec::from_iter(filter.into_iter().flat_map(Filter::conjuncts));
-        if !among.conjuncts().all(|condition| required.contains(&condition)) {
+        let required =
+            BTreeSet::from_iter(filter.into_iter().flat_map(Filter::conjuncts).map(Filter::local_digest));
+        if !among.conjuncts().all(|condition| required.contains(&condition.local_digest())) {
             return Err(Error::invalid("each of its conditions must be one of `filter` too"));
         }
         Ok(among)
