@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use tideline_model::{Answer, Error, Result, Search, Snapshot};
-use tideline_scheduler::{Demand, Phase, RequestContext};
+use tideline_scheduler::{Demand, Lane, Phase, RequestContext};
 
 use crate::coordinator::Coordinator;
 use crate::requests::Registration;
@@ -67,13 +67,15 @@ impl Coordinator<'_> {
         for (place, BatchedSearch { search, .. }) in searches.iter().enumerate() {
             self.require_own_bounds(search.filter.as_ref()).map_err(|error| error.in_batch_at(place))?;
         }
-        let collection = self.collection.clone();
+        let is_quick = searches.iter().all(|it| it.search.is_quick_to_validate());
+        let (collection, lane) = (self.collection.clone(), if is_quick { Lane::Short } else { Lane::Long });
         let validate = move |(place, BatchedSearch { search, options })| {
             let search =
                 collection.schema.validate_search(search).map_err(|error| error.in_batch_at(place))?;
             Ok::<_, Error>(BatchedSearch { search, options })
         };
-        self.searcher.env.compute(0, move || searches.into_iter().enumerate().map(validate).collect()).await
+        let all = move || searches.into_iter().enumerate().map(validate).collect();
+        self.searcher.env.compute_in(lane, all).await
     }
 
     async fn answer_all(

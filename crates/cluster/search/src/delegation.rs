@@ -28,6 +28,7 @@ use crate::coordinator::Coordinator;
 use crate::rota::Work;
 use crate::several::SeveralIds;
 use crate::trace::Trace;
+use crate::turns::validate;
 use crate::{Asker, Searched, Searcher};
 
 /// A coordinator gives up this long before the deadline, or a sixteenth of the time if that is less. So its error,
@@ -159,7 +160,7 @@ impl Searcher {
         let room = self.env.memory.room_for_one_search();
         let _request =
             room.hold(REQUEST_COPIES * search.filter.as_ref().map_or(0, Filter::value_bytes)).ok()?;
-        let plan = self.plan_delegation(trace, searched, search, asker, coordinators, drawn_from)?;
+        let plan = self.plan_delegation(trace, searched, search, asker, coordinators, drawn_from).await?;
         // This round's shard is none of the collection's, so no error may name it.
         let own = Trace { tolerates_slow_nodes: trace.tolerates_slow_nodes, ..Trace::default() };
         trace.is_delegated.store(true, Relaxed);
@@ -185,7 +186,7 @@ impl Searcher {
     }
 
     /// `None` if the search is invalid as far as this node knows. Only a read of the log can tell whether it is.
-    fn plan_delegation(
+    async fn plan_delegation(
         &self,
         trace: &Trace,
         searched: Searched<'_>,
@@ -198,7 +199,7 @@ impl Searcher {
         let (collection, subject, search) = match searched {
             Searched::One(name) => {
                 let collection = known.collection(name).ok()?;
-                let search = collection.schema.validate_search(search.clone()).ok()?;
+                let search = validate(&self.env, &collection.schema, search.clone()).await.ok()?;
                 trace.profile().shards = collection.shard_count();
                 (collection, Subject::One(name.to_owned(), rules_of(collection)), search)
             }

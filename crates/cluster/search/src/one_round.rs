@@ -126,6 +126,7 @@ fn may_begin_early(search: &Search) -> bool {
         && search.collapse.is_none()
         && search.facets.is_empty()
         && search.filter.as_ref().is_none_or(|it| it.is_simple() && it.value_bytes() <= QUICK_FILTER_BYTES)
+        && search.is_quick_to_validate()
 }
 
 /// Whether `now` is the collection `before`, with the same schema and replicas, and at most some later writes.

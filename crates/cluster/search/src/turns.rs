@@ -1,10 +1,11 @@
 //! Runs pausable work on the scheduler, in turns short enough to share the cores with searches.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use tideline_model::{Error, ErrorCode, Result, ShardId};
+use tideline_model::{Error, ErrorCode, Result, Schema, Search, ShardId};
 use tideline_postings::Steps;
 use tideline_runtime::Env;
 use tideline_scheduler::Lane;
@@ -39,6 +40,15 @@ pub(crate) async fn in_turns_of<T: Send + 'static>(
             Err(unfinished) => steps = unfinished,
         }
     }
+}
+
+/// Validates a search. A long one takes a turn, since on an async thread it would hold up every other request.
+pub(crate) async fn validate(env: &Env, schema: &Arc<Schema>, search: Search) -> Result<Search> {
+    if search.is_quick_to_validate() {
+        return schema.validate_search(search);
+    }
+    let schema = schema.clone();
+    Box::pin(env.compute_in(Lane::Long, move || schema.validate_search(search))).await
 }
 
 /// Decodes the shards' answers. Many bytes are decoded in turns, since on an async thread they would hold up the

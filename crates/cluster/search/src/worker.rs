@@ -53,6 +53,13 @@ const SHARDS_A_TURN: usize = 16;
 const DECODING_FACTOR: usize = 2;
 /// What a scan takes for each hit that it may return: among its best so far, as a key, and in a frame.
 const HIT_BYTES: usize = 128;
+/// A share of the statistics is kept for the scan, copied into its reply, and encoded.
+const SHARE_COPIES: usize = 3;
+/// A term is in the task, in the scan's copy of the query, and in a look-up.
+const TERM_BYTES: usize = 192;
+/// What the work on one shard takes before it reserves anything, unless the shards share a scan. A few go uncounted.
+const PART_BYTES: usize = 10 << 10;
+const FEW_PARTS: usize = 64;
 
 pub(crate) struct Worker {
     env: Env,
@@ -249,6 +256,20 @@ fn decode_task(encoded: Bytes, room: &Room) -> Result<Option<(Task, Held)>> {
     Ok(Some((task, held)))
 }
 
+fn is_scan(task: &Task) -> bool {
+    matches!(task, Task::Scan(_) | Task::ScanWhole(_) | Task::Statistics(_))
+}
+
+/// The memory for a task's terms, with so many shares of the statistics. Each of those has a count for every term.
+pub(crate) fn bytes_for_terms(task: &Task, shares: usize) -> usize {
+    let text = match task {
+        Task::Scan(query) | Task::ScanWhole(query) | Task::Salvage(query) => query.ranking.text(),
+        Task::Statistics(text) => Some(text),
+        _ => None,
+    };
+    text.map_or(0, |text| text.terms.len()) * (TERM_BYTES + SHARE_COPIES * size_of::<u64>() * shares)
+}
+
 /// Whether the statistics read no file of history, and take little more than a look-up for each term and segment.
 fn needs_few_look_ups(view: &View, text: &TextQuery) -> bool {
     let is_plain = |among: &Filter| among.value_bytes() <= QUICK_AMONG_BYTES && among.is_simple();
@@ -283,8 +304,12 @@ impl LeafTask {
     }
 
     async fn run(&self, task: Result<(Task, Held)>) {
-        let take_dealt = |(mut task, mut held)| {
-            dealing::take_dealt(&mut task, &self.ask.shard_requests, &mut held).map(|()| (task, held))
+        let take_dealt = |(mut task, mut held): (Task, Held)| {
+            dealing::take_dealt(&mut task, &self.ask.shard_requests, &mut held)?;
+            let parts = self.ask.shard_requests.len();
+            let for_parts = PART_BYTES * parts.saturating_sub(FEW_PARTS);
+            held.add(bytes_for_terms(&task, parts) + if is_scan(&task) { 0 } else { for_parts })
+                .map(|()| (task, held))
         };
         let (task, _held) = match task.and_then(take_dealt) {
             Ok(task) => task,

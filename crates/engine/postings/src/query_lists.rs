@@ -55,6 +55,12 @@ impl QueryLists {
         Ok(Self(lists))
     }
 
+    /// About the most memory that opening these terms' lists takes, with a scorer of them.
+    pub fn memory_to_score(terms: &[Term]) -> usize {
+        let own = size_of::<OpenList>() + 2 * size_of::<Cursor>();
+        terms.iter().filter_map(Term::entry).map(|entry| own + entry.list.len()).sum()
+    }
+
     /// The most units that a document can get, as far as is known without opening a list, or `None` if none matches.
     pub fn ceiling(terms: &[Term], bm25: &Bm25, required: &[usize]) -> Option<u64> {
         let present = terms.iter().zip(&bm25.weights).filter(|(term, _)| term.entry().is_some());

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tideline_index::{SegmentView, Selection, Sieve};
-use tideline_model::{Digest, Filter, Ranking, Result, Room, ShardQuery, Sort};
+use tideline_model::{Digest, Filter, Held, Ranking, Result, Room, ShardQuery, Sort};
 use tideline_postings::{DocSet, Matcher, Pacer, Steps};
 
 use crate::settings::Settings;
@@ -23,6 +23,8 @@ pub const STEPS_PER_TURN: usize = 6;
 const SLICES_PER_STRETCH: u32 = 16;
 /// Small segments share a task, up to the rows of this many slices.
 const SLICES_SIFTED_TOGETHER: u64 = 2;
+/// A job keeps matchers for its scan until they take this much. Further segments have their positions read at once.
+const MOST_KEPT_BYTES: usize = 4 << 20;
 
 /// One segment's documents that pass the filter.
 #[derive(Clone, Default)]
@@ -79,6 +81,8 @@ struct State {
     matched: Vec<(usize, DocSet)>,
     /// The segments that did not remember their result.
     evaluated: Vec<usize>,
+    /// The memory of the matchers that are kept. Small ones reserve nothing by themselves.
+    kept: Held,
 }
 
 enum Task {
@@ -97,7 +101,7 @@ struct Stretch {
 
 impl Filtering {
     pub fn new(shards: Arc<Shards>, query: Arc<ShardQuery>, settings: Settings, room: Room) -> Self {
-        let (digest, state) = Default::default();
+        let (digest, state) = (OnceLock::new(), Mutex::new(State { kept: room.held(), ..State::default() }));
         let shared = Shared { shards, query, digest, slice_rows: settings.slice_rows, room, state };
         Self { shared: Arc::new(shared), paused: Mutex::default() }
     }
@@ -246,7 +250,7 @@ impl Shared {
             state.passing[segment].documents = within;
             return;
         };
-        if self.may_defer_positions() && matcher.needs_positions() {
+        if self.may_defer_positions() && matcher.needs_positions() && state.may_keep(&matcher) {
             state.passing[segment].unconfirmed = Some(matcher.clone());
             if let Some(candidates) = candidates {
                 state.passing[segment].documents = candidates;
@@ -259,7 +263,8 @@ impl Shared {
 
     /// The stretch now holds the documents that its task has left.
     fn add_outcome(&self, state: &mut State, mut stretch: Stretch) {
-        if stretch.are_candidates || self.may_defer_positions() || !stretch.matcher.needs_positions() {
+        let is_deferred = state.passing[stretch.segment].unconfirmed.is_some();
+        if stretch.are_candidates || is_deferred || !stretch.matcher.needs_positions() {
             return state.matched.push((stretch.segment, stretch.documents));
         }
         stretch.are_candidates = true;
@@ -284,6 +289,10 @@ impl Stretch {
 }
 
 impl State {
+    fn may_keep(&mut self, matcher: &Matcher) -> bool {
+        self.kept.bytes() < MOST_KEPT_BYTES && self.kept.add(matcher.heap_bytes).is_ok()
+    }
+
     fn take_result(&mut self) -> Vec<Passing> {
         let mut matched = std::mem::take(&mut self.matched);
         matched.retain(|(_, found)| !found.is_empty());

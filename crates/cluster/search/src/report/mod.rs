@@ -39,7 +39,8 @@ pub(crate) enum ShardAnswer {
 
 impl Coordinator<'_> {
     pub async fn report(&mut self, report: Report) -> Result<ReportResult> {
-        let mut report = self.collection.schema.validate_report(report)?;
+        let schema = self.collection.schema.clone();
+        let mut report = self.searcher.env.compute(0, move || schema.validate_report(report)).await?;
         self.left_out.narrow_report(&mut report);
         let Report { subject, within, scope, .. } = report;
         self.scope = scope;

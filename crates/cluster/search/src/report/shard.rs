@@ -52,7 +52,7 @@ pub(crate) async fn count_terms(env: &Env, view: View, asked: Arc<ShardTerms>) -
         }
     }
     drop(counted);
-    in_turns(env, share(counters.into_iter().zip(found).collect(), asked.clone())).await
+    in_turns(env, share(counters.into_iter().zip(found).collect(), asked.clone(), pacer(env))).await
 }
 
 /// About the most memory that counting takes, the answer included.
@@ -107,12 +107,12 @@ async fn count_batch(
 /// A segment's counter, and each term's place and hits.
 type Counted = (Arc<TermCounter>, Vec<(usize, TermHits)>);
 
-async fn share(counted: Vec<Counted>, asked: Arc<ShardTerms>) -> Result<ShardAnswer> {
-    let pace = &mut Pacer::default();
+async fn share(counted: Vec<Counted>, asked: Arc<ShardTerms>, mut pace: Pacer) -> Result<ShardAnswer> {
     let mut share = TermShare { table: TermTable::new(asked.report.terms.len()), segments: Vec::new() };
     for (counter, mut hits) in counted {
         hits.sort_unstable_by_key(|(term, _)| *term);
-        let (table, families) = counter.finish(hits.into_iter().map(|(_, hits)| hits).collect(), pace).await;
+        let (table, families) =
+            counter.finish(hits.into_iter().map(|(_, hits)| hits).collect(), &mut pace).await;
         share.table.add(table);
         asked.report.check_split_values(share.table.split.keys().flatten().count())?;
         share.segments.extend((!families.is_empty()).then_some(families));

@@ -15,8 +15,9 @@ use tideline_transport::encode;
 use super::{HIT_BYTES, LeafTask, is_quick};
 use crate::turns::in_turns;
 
-/// The statistics of so many small shards make a short turn.
+/// The statistics of so many small shards make a short turn, and those of fewer if they take over so many look-ups.
 const SHARDS_A_TURN: usize = 512;
+const LOOK_UPS_A_TURN: usize = 32 * SHARDS_A_TURN;
 
 /// A group whose shards are all ready, with the sum of their shares.
 struct Group<'a> {
@@ -103,22 +104,26 @@ impl LeafTask {
 
     /// The groups that can be scanned. The others are refused at once.
     async fn groups(&self, text: Option<&TextQuery>, related: Option<&Arc<Filter>>) -> Vec<Group<'_>> {
-        let group =
-            async |part| self.group(part, text, related).await.map_err(|it| self.refuse_group(part, it)).ok();
+        let text = text.cloned().map(Arc::new);
+        let group = async |part| {
+            self.group(part, text.as_ref(), related).await.map_err(|it| self.refuse_group(part, it)).ok()
+        };
         join_all(self.ask.shard_requests.iter().map(group)).await.into_iter().flatten().collect()
     }
 
     async fn group<'a>(
         &self,
         part: &'a ShardRequest,
-        text: Option<&TextQuery>,
+        text: Option<&Arc<TextQuery>>,
         related: Option<&Arc<Filter>>,
     ) -> Result<Group<'a>, Refusal> {
         let views = self.views_of(part).await?;
         let mut share = Statistics::default();
-        for (turn, views) in views.chunks(SHARDS_A_TURN).enumerate() {
+        let terms = text.map_or(0, |text| text.terms.len());
+        let shards_a_turn = (LOOK_UPS_A_TURN / terms.max(1)).clamp(1, SHARDS_A_TURN);
+        for (turn, views) in views.chunks(shards_a_turn).enumerate() {
             let shares = self.shares_of(views, text).await;
-            share.add(&shares.map_err(|(place, error)| blame(part, (turn * SHARDS_A_TURN + place, error)))?);
+            share.add(&shares.map_err(|(place, error)| blame(part, (turn * shards_a_turn + place, error)))?);
         }
         if let Some(filter) = related {
             share.related = self.related_share_of(&views, filter).await.map_err(|it| blame(part, it))?;
@@ -130,11 +135,13 @@ impl LeafTask {
     async fn shares_of(
         &self,
         views: &[View],
-        text: Option<&TextQuery>,
+        text: Option<&Arc<TextQuery>>,
     ) -> Result<Statistics, (usize, Error)> {
-        let is_quick = matches!(views, [view] if is_quick(view, text.unwrap_or(&TextQuery::default())));
+        let is_quick = matches!(views, [view] if is_quick(view, text.map_or(&TextQuery::default(), |it| it)));
         let (views, text) = (views.to_vec(), text.cloned());
-        if let Some(text @ TextQuery { among: Some(among), .. }) = &text {
+        if let Some(text) = &text
+            && let Some(among) = &text.among
+        {
             let (text, among, mut pace) = (text.clone(), among.clone(), Pacer::within(&self.room));
             let count = async move {
                 let mut sum = Statistics::default();

@@ -3,16 +3,17 @@
 
 use std::sync::Arc;
 
-use tideline_model::{Error, Match, Pattern, Result};
+use tideline_model::{Error, Held, Match, Pattern, Result};
 
 use super::word::Word;
 use super::{Arrangement, Condition, Field, Node, Phrase, Side};
-use crate::dictionary::TermEntry;
 use crate::{DocSet, Pacer, Postings};
 
 /// The most dictionary entries that one matcher remembers, at 40 bytes each. A pattern with more
 /// terms than there is room for walks the dictionary again each time that it is evaluated.
 const MAX_LISTED_TERMS: usize = 1 << 16;
+/// About what a word takes in the tree, with its share of the nodes above it, and besides the terms that it remembers.
+const WORD_BYTES: usize = 512;
 
 /// Looks up the words of an expression in one segment's dictionary.
 pub struct Compiler<'a> {
@@ -24,16 +25,16 @@ pub struct Compiler<'a> {
     /// it.
     is_field_empty: bool,
     room_for_terms: usize,
+    /// The memory of the condition's sets and of the tree so far. `held` never shrinks, and this does.
+    pub bytes: usize,
+    pub held: Held,
 }
 
 impl<'a> Compiler<'a> {
-    pub fn new(postings: &'a Postings, within: &'a DocSet, pace: &'a mut Pacer) -> Self {
-        Self { postings, within, pace, field: None, is_field_empty: false, room_for_terms: MAX_LISTED_TERMS }
-    }
-
-    /// The memory of the terms that the compiled words remember.
-    pub fn listed_bytes(&self) -> usize {
-        size_of::<TermEntry>() * (MAX_LISTED_TERMS - self.room_for_terms)
+    /// `held` is the memory that has been reserved for the condition's sets.
+    pub fn new(postings: &'a Postings, within: &'a DocSet, held: Held, pace: &'a mut Pacer) -> Self {
+        let (room_for_terms, bytes) = (MAX_LISTED_TERMS, held.bytes());
+        Self { postings, within, pace, field: None, is_field_empty: false, room_for_terms, bytes, held }
     }
 
     pub async fn condition(&mut self, condition: Condition<'_>) -> Result<Node> {
@@ -52,9 +53,21 @@ impl<'a> Compiler<'a> {
         }
     }
 
+    /// A part that needs a word which the segment lacks is dropped at once. Of a long list of names, a small segment
+    /// thus keeps only its own few.
     async fn expression(&mut self, expression: &Match) -> Result<Node> {
+        let bytes_before = self.bytes;
+        let node = self.whole_expression(expression).await?;
+        if node.is_nothing() {
+            self.bytes = bytes_before;
+        }
+        Ok(node)
+    }
+
+    async fn whole_expression(&mut self, expression: &Match) -> Result<Node> {
         if let Some(patterns) = as_one_word(expression) {
-            return Ok(Node::Holds(self.field, self.word(patterns, false).await?));
+            let word = self.word(patterns, false).await?;
+            return Ok(self.holding(&word));
         }
         match expression {
             Match::And(parts) => self.expressions(parts).await.map(all_of),
@@ -95,7 +108,7 @@ impl<'a> Compiler<'a> {
 
     fn arranged(&self, words: Node, arrangement: Arrangement) -> Node {
         match self.is_field_empty {
-            true => Node::Among(DocSet::default()),
+            true => Node::nothing(),
             false => all_of(vec![words, Node::Positions(self.field, arrangement)]),
         }
     }
@@ -141,16 +154,22 @@ impl<'a> Compiler<'a> {
             word.add(postings, pattern, (self.within, is_placed), &mut self.room_for_terms, self.pace)
                 .await?;
         }
+        self.bytes += WORD_BYTES + word.heap_bytes();
+        self.held.grow_to(self.bytes)?;
         Ok(Arc::new(word))
+    }
+
+    fn holding(&self, word: &Arc<Word>) -> Node {
+        if word.terms() == 0 { Node::nothing() } else { Node::Holds(self.field, word.clone()) }
     }
 
     /// A condition that every document in which the side occurs must meet, and that can be checked
     /// without reading positions.
     fn words_needed(&self, side: &Side) -> Node {
         match side {
-            Side::Phrase(Phrase { words }) => all_of(
-                words.iter().filter_map(|(word, _)| Some(Node::Holds(self.field, word.clone()?))).collect(),
-            ),
+            Side::Phrase(Phrase { words }) => {
+                all_of(words.iter().filter_map(|(word, _)| Some(self.holding(word.as_ref()?))).collect())
+            }
             Side::Near { left, right, .. } => all_of(vec![self.words_needed(left), self.words_needed(right)]),
             Side::Or(sides) => any_of(sides.iter().map(|side| self.words_needed(side)).collect()),
         }
@@ -172,6 +191,9 @@ fn as_one_word(expression: &Match) -> Option<Vec<&Pattern>> {
 /// Builds an AND. Its rarest part comes first, so that the others can skip the blocks that hold
 /// none of that part's documents.
 fn all_of(parts: Vec<Node>) -> Node {
+    if parts.iter().any(Node::is_nothing) {
+        return Node::nothing();
+    }
     let mut flat = Vec::with_capacity(parts.len());
     for part in parts {
         match part {
@@ -184,6 +206,11 @@ fn all_of(parts: Vec<Node>) -> Node {
 }
 
 fn any_of(mut parts: Vec<Node>) -> Node {
+    parts.retain(|part| !part.is_nothing());
+    if parts.is_empty() {
+        return Node::nothing();
+    }
+    parts.shrink_to_fit();
     parts.sort_by_key(Node::needs_positions);
     Node::Or(parts)
 }

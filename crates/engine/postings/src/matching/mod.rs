@@ -41,7 +41,8 @@ pub enum Condition<'a> {
 /// postings.
 pub struct Matcher {
     root: Node,
-    /// The memory of its sets and of the terms that it remembers.
+    /// About how much memory its tree takes, with its sets and the terms that it remembers.
+    pub heap_bytes: usize,
     _held: Held,
 }
 
@@ -97,13 +98,12 @@ impl Matcher {
         postings: &Postings,
         condition: Condition<'_>,
         within: &DocSet,
-        mut held: Held,
+        held: Held,
         pace: &mut Pacer,
     ) -> Result<Self> {
-        let mut compiler = Compiler::new(postings, within, pace);
+        let mut compiler = Compiler::new(postings, within, held, pace);
         let root = compiler.condition(condition).await?;
-        held.add(compiler.listed_bytes())?;
-        Ok(Self { root, _held: held })
+        Ok(Self { root, heap_bytes: compiler.bytes, _held: compiler.held })
     }
 
     /// Whether there is a second phase. If not, every candidate matches.
@@ -153,6 +153,15 @@ impl Postings {
 }
 
 impl Node {
+    fn nothing() -> Self {
+        Node::Among(DocSet::default())
+    }
+
+    /// Whether it is known without any reading that no document matches.
+    fn is_nothing(&self) -> bool {
+        matches!(self, Node::Among(set) if set.bounds().is_empty())
+    }
+
     fn needs_positions(&self) -> bool {
         match self {
             Node::Among(_) | Node::Holds(..) => false,

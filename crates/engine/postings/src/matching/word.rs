@@ -83,6 +83,12 @@ impl Word {
         self.terms
     }
 
+    pub fn heap_bytes(&self) -> usize {
+        let unlisted =
+            self.unlisted.iter().map(|(_, within)| size_of::<(Pattern, DocSet)>() + within.own_bytes());
+        size_of::<TermEntry>() * self.listed.capacity() + unlisted.sum::<usize>()
+    }
+
     /// Its term, if it stands for just one.
     pub fn only_term(&self) -> Option<&TermEntry> {
         self.listed.first().filter(|_| self.terms == 1)

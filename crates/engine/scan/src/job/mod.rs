@@ -403,8 +403,10 @@ impl Job {
     fn take_small_slices(&self) -> &[Slice] {
         let slices = &self.plan().slices;
         let small = self.turn_documents() / SMALL_SLICES_AT_ONCE as u32;
+        // Their terms are all looked up at once.
+        let most = if self.terms() > MAX_SHORT_TURN_TERMS { 1 } else { SMALL_SLICES_AT_ONCE };
         let end_from = |start: usize| {
-            let next = slices.get(start..)?.iter().take(SMALL_SLICES_AT_ONCE);
+            let next = slices.get(start..)?.iter().take(most);
             let count = next.take_while(|slice| slice.documents <= small).count().max(1);
             Some(start + count).filter(|&end| end <= slices.len())
         };

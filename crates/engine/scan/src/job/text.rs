@@ -1,6 +1,7 @@
 //! Opens the posting lists of a job's ranking, and scans slices by their text.
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -34,9 +35,20 @@ pub struct TextSide {
 /// The lists of those segments that will be needed again, and their memory. Opening a short list means reading and
 /// checking all of it, which can cost more than a slice's scan.
 struct Kept {
-    lists: BTreeMap<u32, Arc<QueryLists>>,
+    lists: BTreeMap<u32, Arc<Lists>>,
     bytes: usize,
     held: Held,
+}
+
+/// A segment's open lists. If the ranking has many terms, their memory is reserved.
+pub struct Lists(QueryLists, Held);
+
+impl Deref for Lists {
+    type Target = QueryLists;
+
+    fn deref(&self) -> &QueryLists {
+        &self.0
+    }
 }
 
 impl TextSide {
@@ -75,13 +87,13 @@ impl Job {
     }
 
     /// The ranking's lists in a segment.
-    pub(super) fn lists_of(&self, segment: u32) -> Result<Arc<QueryLists>> {
+    pub(super) fn lists_of(&self, segment: u32) -> Result<Arc<Lists>> {
         let text = self.query.ranking.text().expect("only a ranking by text has lists");
         let open = || self.open_lists(segment, &self.segments().terms(std::iter::once(segment), text));
         self.kept_lists(segment).map_or_else(open, Ok)
     }
 
-    fn kept_lists(&self, segment: u32) -> Option<Arc<QueryLists>> {
+    fn kept_lists(&self, segment: u32) -> Option<Arc<Lists>> {
         self.keeps_lists(segment).then(|| self.text_side.kept.lock().lists.get(&segment).cloned())?
     }
 
@@ -94,12 +106,14 @@ impl Job {
         self.segments()[segment as usize].postings().documents() <= self.settings.slice_rows
     }
 
-    fn open_lists(&self, segment: u32, terms: &[Term]) -> Result<Arc<QueryLists>> {
+    fn open_lists(&self, segment: u32, terms: &[Term]) -> Result<Arc<Lists>> {
         let TextSide { bm25, required, kept, .. } = &self.text_side;
-        let lists =
-            Arc::new(QueryLists::open(self.segments()[segment as usize].postings(), terms, bm25, required)?);
+        let held =
+            self.room.hold(if self.has_many_terms() { QueryLists::memory_to_score(terms) } else { 0 })?;
+        let postings = self.segments()[segment as usize].postings();
+        let lists = Arc::new(Lists(QueryLists::open(postings, terms, bm25, required)?, held));
         if self.keeps_lists(segment) {
-            let (mut kept, bytes) = (kept.lock(), lists.heap_bytes());
+            let (mut kept, bytes) = (kept.lock(), lists.heap_bytes().max(lists.1.bytes()));
             // Without room they are opened again for the next slice.
             if kept.bytes + bytes <= MOST_KEPT_BYTES && kept.held.add(bytes).is_ok() {
                 kept.bytes += bytes;

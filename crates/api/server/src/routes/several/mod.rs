@@ -10,13 +10,13 @@ use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{Receipt, SearchRequest, SearchResponse, Wanted, check_timeout, parse};
 use tideline_model::{Answer, Digest, Error, Query, Search};
-use tideline_scheduler::{Phase, RequestContext, timed};
+use tideline_scheduler::{Lane, Phase, RequestContext, timed};
 use tideline_search::{Options, Salvage, Several};
 use tideline_signature::PublicKey;
 use tideline_state::{ClusterState, Collection};
 
 use super::Shared;
-use super::embed::embed_sentences;
+use super::embed::embed_sentences_for_all;
 use super::receipts::marked_as_following;
 use super::rerun_checks::{check_chain_of, not_under_filter, or_salvaged, unknown_signer};
 use super::search::{confined, with_window};
@@ -62,8 +62,9 @@ pub async fn search_several(
     let (Choice { several, left_out, caller }, mut request, copies) =
         env.compute(json_bytes as u64, choose).await?;
     if !request.sentences()?.is_empty() {
-        let first = &several.collections[0].name;
-        deadline = Box::pin(embed_sentences(&app, &caller, first, request.sentences()?, deadline)).await?;
+        let names = Vec::from_iter(several.collections.iter().map(|it| &*it.name));
+        deadline =
+            Box::pin(embed_sentences_for_all(&app, &caller, &names, request.sentences()?, deadline)).await?;
     }
     let (recorded, is_watched, validator) = (request.essentials(), request.watch, several.clone());
     let validate = move || {
@@ -112,7 +113,9 @@ pub(super) async fn rerun(
     if !several.collections.iter().all(|it| cluster_state.honours(it, &signer)) {
         return Err(unknown_signer().into());
     }
-    let search = several.validate(search)?;
+    let (validator, lane) =
+        (several.clone(), if search.is_quick_to_validate() { Lane::Short } else { Lane::Long });
+    let search = app.node.env.compute_in(lane, move || validator.validate(search)).await?;
     let (candidates, reply) = (app.responses.reserve(&search)?, Reply::new(&several, &search));
     let salvage = Salvage { statistics: receipt.stated_statistics() };
     let again = |options, salvage| {
