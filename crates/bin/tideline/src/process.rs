@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tideline_node::Node;
 use tideline_runtime::{Memory, free_recycled_blocks, joined, prefer_huge_pages_for_heap, stop_recycling};
+use tideline_scheduler::{ask_to_release_heaps, release_heap_if_asked, release_heaps_with};
 use tokio::runtime::Runtime;
 
 /// The blocking pool has more threads than all of a node's bounded kinds of heavy work can use
@@ -64,9 +65,10 @@ fn start_runtime(threads: Option<usize>) -> Result<Runtime> {
             .worker_threads(threads)
             .max_blocking_threads(SPARE_BLOCKING_THREADS + BLOCKING_THREADS_A_CORE * threads);
     }
-    let runtime = builder.global_queue_interval(SHARED_QUEUE_EVERY).enable_all().build()?;
+    builder.global_queue_interval(SHARED_QUEUE_EVERY).on_thread_park(release_heap_if_asked);
+    let runtime = builder.enable_all().build()?;
     runtime.spawn(return_free_memory());
-    tideline_scheduler::call_on_idle_threads(release_pages_of_this_thread);
+    release_heaps_with(release_pages_of_this_thread);
     Ok(runtime)
 }
 
@@ -103,12 +105,13 @@ pub async fn keep_charging_recent_ids(node: Arc<Node>) {
     }
 }
 
-/// Hands the empty pages of this thread's heap to the allocator, so that [`release_free_pages`] finds them.
+/// Hands all pages of this thread's heap to the allocator. Any thread can then fill them, and whichever frees a page's
+/// last block frees the page.
 #[allow(unsafe_code)]
 fn release_pages_of_this_thread() {
     free_recycled_blocks();
-    // SAFETY: `mi_collect` has no preconditions, and any thread may call it at any time.
-    unsafe { libmimalloc_sys::mi_collect(false) }
+    // SAFETY: it is this thread's own heap, and the thread is not within the allocator.
+    unsafe { libmimalloc_sys::mi_theap_quiescent_abandon(libmimalloc_sys::mi_theap_get_default()) }
 }
 
 async fn release_free_pages() {
@@ -117,6 +120,7 @@ async fn release_free_pages() {
 
 #[allow(unsafe_code)]
 pub fn release_free_pages_now() {
+    ask_to_release_heaps();
     free_recycled_blocks();
     // SAFETY: `mi_collect` has no preconditions, and any thread may call it at any time.
     unsafe { libmimalloc_sys::mi_collect(true) }
@@ -127,6 +131,31 @@ mod tests {
     use tokio::runtime::Handle;
 
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn idle_bulk_threads_keep_no_memory_that_others_have_freed() {
+        const THREADS: usize = 48;
+        let used_mib = || {
+            let status = std::fs::read_to_string("/proc/self/status").unwrap();
+            let kib = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+            kib.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
+        };
+        let (before_mib, all_run) = (used_mib(), Arc::new(std::sync::Barrier::new(THREADS)));
+        let decode = |_| {
+            let all_run = all_run.clone();
+            let blocks = move || (all_run.wait(), Vec::from_iter((10..80).map(|kib| vec![1u8; kib << 10]))).1;
+            joined(tideline_runtime::spawn_sized(tideline_runtime::BULK_BYTES, blocks))
+        };
+        let work = async {
+            drop(futures::future::join_all((0..THREADS).map(decode)).await);
+            release_free_pages_now();
+            let kept_mib = used_mib().saturating_sub(before_mib);
+            assert!(kept_mib < THREADS, "{kept_mib} MiB are kept of the 3 that each thread took");
+            Ok(())
+        };
+        block_on(Some(1), work).unwrap();
+    }
 
     #[test]
     fn a_scan_can_wait_for_a_timer_after_its_node_has_stopped() {

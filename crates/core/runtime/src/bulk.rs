@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use tideline_scheduler::{in_spare_time, lower_thread_priority};
+use tideline_scheduler::{in_spare_time, lower_thread_priority, release_heap, release_heap_if_asked};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
@@ -105,11 +105,12 @@ fn spawn_on<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
     if bytes < BULK_BYTES {
-        return tokio::task::spawn_blocking(work);
+        return tokio::task::spawn_blocking(move || (work(), release_heap_if_asked()).0);
     }
     POOL.spawn_blocking(move || {
         let _ = choose_cores(cores);
-        work()
+        // This pool has a thread for each piece of work at its busiest, and then uses them in turn.
+        (work(), release_heap()).0
     })
 }
 

@@ -36,6 +36,8 @@ const LEAST_FOR_A_BUDGET: u64 = 2 * MIB;
 const LAST_FOR_A_BUDGET: u64 = MIB / 4;
 /// A node counts as empty while all but one request hold no more than this part of the limit, and none for a search.
 const EMPTY_DIVISOR: u64 = 16;
+/// One end of a search may hold five eighths of the limit, or this if it is more.
+const LEAST_FOR_ONE_END: u64 = 96 * MIB;
 
 /// A node's memory limit and its current use. Clones share one account, and the default has no limit.
 #[derive(Clone, Debug)]
@@ -243,6 +245,11 @@ impl Memory {
         (self.limit_bytes() / 8 * 7).saturating_sub(KEPT_FROM_CLIENTS)
     }
 
+    /// What they hold.
+    pub fn client_bytes(&self) -> u64 {
+        self.clients.bytes()
+    }
+
     /// What they share now, including what they hold.
     pub fn room_for_clients(&self) -> u64 {
         self.most_for_clients().saturating_sub(self.charged.bytes())
@@ -295,7 +302,11 @@ impl Memory {
         if needed_bytes <= if is_empty { limit_bytes / 2 } else { self.most_for_searches() } {
             return refusal;
         }
-        let [needed, limit] = [needed_bytes, limit_bytes].map(|it| it / MIB);
+        self.outgrown_by(needed_bytes)
+    }
+
+    fn outgrown_by(&self, needed_bytes: u64) -> Error {
+        let [needed, limit] = [needed_bytes, self.limit_bytes()].map(|it| it / MIB);
         let message = format!(
             "the search would take over {needed} MiB of memory, \
              which is more than a node with a limit of {limit} has for searches"
@@ -310,6 +321,10 @@ impl Memory {
         let counted = Mutex::new(Weak::new());
         self.room_of_request(move |memory, bytes| {
             let own_charge = own.charge(bytes);
+            // An empty node has this much whatever its process holds, so equal nodes agree on what is too large.
+            if own.bytes() > (memory.limit_bytes() / 8 * 5).max(LEAST_FOR_ONE_END) {
+                return Err(memory.outgrown_by(own.bytes()));
+            }
             memory.check_process_for_search(bytes, own.bytes())?;
             let is_large = own.bytes() > memory.limit_bytes() / LARGE_SEARCH_DIVISOR;
             let count = is_large.then(|| memory.count_as_large(&mut counted.lock()));
@@ -546,6 +561,30 @@ mod tests {
         assert_eq!(hold(840).err(), Some(ErrorCode::Overloaded));
         drop(small);
         assert!(hold(840).is_ok());
+    }
+
+    /// What two equal nodes say to a search of each size, if the second's process holds 100 MiB more.
+    fn assert_never_both_answered_and_too_large(room: fn(&Memory) -> Room) {
+        for mib in 500..900 {
+            let outcomes = [50, 150].map(|uncharged_mib| {
+                let memory = Memory::new(1000 * MIB);
+                memory.uncharged_bytes.store(uncharged_mib * MIB, Relaxed);
+                room(&memory).hold(mib << 20).err().map(|error| error.code)
+            });
+            assert!(outcomes != [None, Some(ErrorCode::TooLarge)], "the nodes disagree on {mib} MiB");
+        }
+    }
+
+    #[test]
+    fn equal_nodes_agree_on_which_answers_are_too_large() {
+        assert_never_both_answered_and_too_large(Memory::room_for_one_search);
+    }
+
+    /// This is expected to fail. A parsed body may take all that is free, so the process decides.
+    #[test]
+    #[should_panic(expected = "the nodes disagree")]
+    fn equal_nodes_agree_on_which_bodies_are_too_large() {
+        assert_never_both_answered_and_too_large(Memory::room_for_searches);
     }
 
     #[test]

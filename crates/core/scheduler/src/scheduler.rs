@@ -2,8 +2,8 @@
 
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::cores::CoreShare;
 use crate::fair_queue::{FairQueue, Length, MAX_LEAD};
+use crate::heaps::{is_asked_to_release_heap, release_heap};
 use crate::lane::{BATCH_DELAY, Lane};
 use crate::priority::{ARE_TURNS_WAITING, lower_thread_priority};
 use crate::turn::{EndedTurn, Turn, Work};
@@ -25,11 +26,10 @@ const STANDBY_DELAY: Duration = Duration::from_millis(20);
 const PAUSED_TURNS: u32 = 3;
 const SHORT_THREADS: &str = "turns";
 const LONG_THREADS: &str = "long-turns";
-const IDLE_HOOK_EVERY: Duration = Duration::from_secs(4);
+/// After this long without work, a spare thread ends, and any other looks whether it should give up its pages.
+const IDLE_TIME: Duration = Duration::from_secs(4);
 /// For each core, so many threads may have handed it over. Any further one keeps its core while it waits.
 const WAITING_THREADS_PER_CORE: usize = 16;
-
-static IDLE_HOOK: OnceLock<fn()> = OnceLock::new();
 
 thread_local! {
     /// The pool of which this thread holds a core.
@@ -320,7 +320,7 @@ impl Pool {
             self.has_work.notify_one();
         }
         // This condition variable never wakes a thread without cause, or reports a timeout to one that it chose.
-        !self.has_free_core.wait_for(state, IDLE_HOOK_EVERY).timed_out()
+        !self.has_free_core.wait_for(state, IDLE_TIME).timed_out()
     }
 
     fn run_thread(self: Arc<Self>) {
@@ -344,13 +344,12 @@ impl Pool {
                 task.run(&mut state);
             } else if state.is_closed {
                 return;
+            } else if is_asked_to_release_heap() {
+                MutexGuard::unlocked(&mut state, release_heap);
             } else {
                 self.idle_threads.fetch_add(1, Relaxed);
-                let has_been_idle = self.has_work.wait_for(&mut state, IDLE_HOOK_EVERY).timed_out();
+                self.has_work.wait_for(&mut state, IDLE_TIME);
                 self.idle_threads.fetch_sub(1, Relaxed);
-                if has_been_idle && let Some(hook) = IDLE_HOOK.get() {
-                    MutexGuard::unlocked(&mut state, hook);
-                }
             }
         }
     }
@@ -414,15 +413,6 @@ pub fn hand_over_core<T>(wait: impl FnOnce() -> T) -> T {
     }
     OWN_POOL.set(pool);
     result
-}
-
-/// Makes the threads of all schedulers call `hook` every few seconds while they are idle. Only the first call
-/// has an effect.
-///
-/// An allocator that keeps a heap for each thread needs this: memory that other threads have freed goes back
-/// to the system only when the thread that allocated it next looks.
-pub fn call_on_idle_threads(hook: fn()) {
-    _ = IDLE_HOOK.set(hook);
 }
 
 #[cfg(test)]

@@ -31,6 +31,9 @@ const UNSAVED_CHECKPOINTS_OF_A_LOAD: u64 = 3;
 /// this to save.
 const LOAD_ENDS_AFTER: Duration = Duration::from_secs(5);
 const UNSAVED_BYTES_OF_A_LOAD: u64 = 4 << 20;
+/// Unsaved writes take several times the memory of saved ones. Shortly before a node would refuse documents, a replica
+/// saves them at once if they are more than this part of the usual size of a checkpoint.
+const EARLY_CHECKPOINT_DIVISOR: u64 = 16;
 
 impl Replicas {
     /// The settings with which to open an index. Replicas copy each other's files, so those keep the old format
@@ -56,8 +59,21 @@ impl Replicas {
                 let _ = states.changed().await;
             }
             let deadline = Instant::now() + self.settings.checkpoint_age;
-            let is_due = || replica.is_checkpoint_due(self.settings.checkpoint_after);
-            while !is_due() && timeout_at(deadline, states.changed()).await.is_ok() {}
+            let memory = &self.env.memory;
+            let is_large = || {
+                unsaved().is_some_and(|it| {
+                    it.unsaved_bytes() > self.settings.checkpoint_after.bytes / EARLY_CHECKPOINT_DIVISOR
+                })
+            };
+            let is_short = || memory.needed_bytes() > memory.most_for_growth() / 8 * 7;
+            let is_due =
+                || replica.is_checkpoint_due(self.settings.checkpoint_after) || is_short() && is_large();
+            while !is_due() && Instant::now() < deadline {
+                // Other replicas' writes can make the node short.
+                let next_look =
+                    if is_large() { deadline.min(Instant::now() + RETRY_AFTER) } else { deadline };
+                _ = timeout_at(next_look, states.changed()).await;
+            }
             let Some(index) = unsaved() else { continue };
             let error = self.checkpoint(&index).await.err();
             replica.state.send_modify(|state| state.disk_error = error.clone());
