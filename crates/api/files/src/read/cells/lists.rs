@@ -29,6 +29,8 @@ pub fn parse(cell: &str, name: &str, spelling: &Spelling) -> Result<Vec<String>>
                 "say what parts its tags, as in --list-separator ',' or --list-separator ';'".into()
             ))
         }
+        // A spreadsheet's cell often has a tag on each line.
+        _ if names::is_tags(name) => cell.lines().flat_map(|line| split_list(line, separator)).collect(),
         _ => split_list(cell, separator),
     };
     Ok(words.iter().map(|word| keyword(trimmed(word))).filter(|word| !word.is_empty()).collect())
@@ -94,6 +96,14 @@ mod tests {
         let read = |cell| parse(cell, "paths", &Spelling::default()).unwrap();
         assert_eq!(read(r"\\files\roe\; \\files\poe\"), [r"\\files\roe\", r"\\files\poe\"]);
         assert_eq!(read(r"C:\a\;C:\b;"), [r"C:\a\", r"C:\b"]);
+    }
+
+    #[test]
+    fn a_line_break_parts_tags() {
+        assert_eq!(
+            parse("hot\r\nprivileged; old", "tags", &Spelling::default()).unwrap(),
+            ["hot", "privileged", "old"]
+        );
     }
 
     #[test]
