@@ -29,7 +29,7 @@ Until version 8, an upgraded node lists all purged ids for each batch, and count
 | Keep a hash of the body too | It would confirm a guess at a short privileged text. |
 | **The stem, and the hash of the Message-ID that a purge now leaves** | Chosen. It also catches another custodian's copy with other `Received` lines. It confirms a guessed Message-ID. |
 
-An attachment has no Message-ID. So the import also names the stored messages that have its message's, and a purged attachment of theirs counts.
+An attachment has no Message-ID. So the import also names the stored messages that have its message's, and a purged attachment of theirs counts. An attached message is also tried by its own.
 
 Older purges have left no hash. For them the import doubts the new messages of a file once a stored message of that file turns up with other bytes, and every message whose stem covers its flags.
 A first design doubted those messages in any case. But then the only flag that lets new mail in, `--new-mail`, also doubles the rewritten ones. So they are doubted only if the node says that the scope has such a purge.

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import httpx
 import pytest
 
+import tideline
 from support import PROGRAM, TIMEOUT_S, Cluster, Proxy, eventually
 from test_import_again import new_key
 from test_import_changed_mailboxes import ASIDE
@@ -161,6 +162,55 @@ def test_an_upload_of_exported_mail_inserts_no_copy_either(cluster):
     purge(cluster, cases)
     uploaded = cases.upload([it | {"id": id} for id, it in copies.items() if not it["is_attachment"]])
     assert uploaded.removed == len(FORMS) and not count(cases, "secret")
+    filtered = cluster.client(key=new_key(cluster, filter=UNMARKED).removeprefix("--key="))
+    with pytest.raises(tideline.Forbidden, match="may not ask"):
+        filtered.collection(cases.name).upload([{"id": "M-" + "0" * 36, "matter": "acme"}])
+
+
+def test_a_purged_message_stays_out_as_an_attachment(cluster):
+    cases = matter(cluster)
+    purge(cluster, cases)
+    forward = (
+        "From: b@x.com\nContent-Type: message/rfc822\n\nFrom: a@x.com\nMessage-ID: <secret0@x>\n\nsecret0\n"
+    )
+    cluster.run("import", cases.name, save("forward.eml", forward), ACME, ASIDE)
+    assert len(rejects()) == 1 and not count(cases, "secret")
+
+
+@pytest.mark.parametrize("flag", ["--ignore=message_id", "--rename=message_id=mid"])
+def test_a_rewritten_mailbox_brings_nothing_back_without_the_attribute_message_id(cluster, flag):
+    into, form = Importer(cluster), ["boundary.mbox"]
+    into.read(deliver("lay", 0, "secret kept", form), None, LAY, flag)
+    purge(cluster, cluster.client().collection(into.name))
+    assert "secret" not in str(into.read(deliver("lay", 1, "secret kept", form), None, LAY, flag, ASIDE))
+
+
+@pytest.mark.parametrize("event", ["restore", "closing", "split"])
+def test_a_purge_is_not_forgotten(cluster, event):
+    cases = matter(cluster)
+    purge(cluster, cases)
+    steps = {
+        "restore": [
+            "backup {} --archive=archive",
+            "collection drop {} --yes",
+            "restore {} --archive=archive",
+        ],
+        "closing": ["collection close {} --archive=archive", "collection open {} --archive=archive"],
+        "split": [f"collection split {{}} {2 * cases.describe()['shards']}"],
+    }
+    for step in steps[event]:
+        cluster.run(*step.format(cases.name).split())
+    cluster.run("import", cases.name, deliver("ken", 1, "secret fresh"), ACME, "--set=custodian=ken", ASIDE)
+    cases = cluster.client().collection(cases.name)
+    assert [count(cases, it) for it in ["secret", "fresh"]] == [0, 2 * len(FORMS)]
+
+
+@pytest.mark.xfail(strict=True, reason="its purge has left nothing but a hash of its old bytes")
+def test_a_purged_message_without_a_message_id_stays_out_in_other_bytes_from_another_file(cluster):
+    into, content = Importer(cluster), "From: a@x.com\nSubject: Advice\n\nThe secret\n"
+    into.read("lay.eml", content)
+    purge(cluster, cluster.client().collection(into.name))
+    assert not into.read("ken.eml", f"Received: by host\n{content}", ASIDE)
 
 
 @pytest.mark.parametrize("limit", [{"scopes": ["ken"]}, {"filter": {"eq": {"custodian": "ken"}}}], ids=str)

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use tideline_model::{
-    Document, ErasedScope, MailId, MailMessage, MailObjection, MailPurges, PurgedMailQuery, Result, Schema,
-    ValidatedAccessFilter, Value, Version, names_custodian,
+    Document, ErasedScope, Error, ErrorCode, MailId, MailMessage, MailObjection, MailPurges, PurgedMailQuery,
+    Result, Schema, ValidatedAccessFilter, Value, Version, names_custodian,
 };
 use tideline_state::{ClusterState, Collection};
 
@@ -31,7 +31,8 @@ impl Loader<'_> {
         if last_purge.is_some_and(|it| it.0 > 0) {
             let mut query = PurgedMailQuery { scopes: Some(BTreeSet::new()), ..PurgedMailQuery::default() };
             for &(_, document, id) in &new {
-                query.add(id, &load.message_of(document, id), counting_scope(schema, document));
+                load.messages_of(document, id)
+                    .for_each(|it| query.add(id, &it, counting_scope(schema, document)));
             }
             let purges = self.mail_purges(cluster_state, collection, query).await?;
             for (place, document, id) in new {
@@ -65,34 +66,41 @@ impl Loader<'_> {
         document: &Document,
         id: MailId,
         access_filter: Option<&ValidatedAccessFilter<'_>>,
-    ) -> Option<LoadOutcome> {
+    ) -> Option<Result<LoadOutcome>> {
         let (load, schema) = (&self.load, self.schema());
-        let (message, scope) = (load.message_of(document, id), counting_scope(schema, document));
+        let (messages, scope) =
+            (Vec::from_iter(load.messages_of(document, id)), counting_scope(schema, document));
         let is_scope = |name: &String| scope.is_some() && schema.cluster_by.as_ref() == Some(name);
         if !access_filter.iter().flat_map(|it| it.attributes()).all(|name| is_scope(&name)) {
-            return Some(LoadOutcome::PurgedMail(MailObjection::Hidden, None));
+            let message = format!(
+                "{:?} is mail, and this key may not ask whether a copy of it was purged",
+                document.id.as_str()
+            );
+            let verdict = load.mail.as_ref().map(|_| LoadOutcome::PurgedMail(MailObjection::Hidden, None));
+            return Some(verdict.ok_or(Error::new(ErrorCode::Forbidden, message)));
         }
-        if let Some((objection, original)) = purges.original(id, &message, scope) {
+        if let Some((objection, original)) = messages.iter().find_map(|it| purges.original(id, it, scope)) {
             let is_shown = access_filter.is_none() || original.scope != ErasedScope::Unknown;
-            return Some(LoadOutcome::PurgedMail(objection, is_shown.then(|| original.id.clone())));
+            return Some(Ok(LoadOutcome::PurgedMail(objection, is_shown.then(|| original.id.clone()))));
         }
-        let doubt =
-            purges.doubt(&message, scope).filter(|_| load.mail.is_some() && !load.brings_back_untraceable);
-        doubt.map(|objection| LoadOutcome::PurgedMail(objection, None))
+        let doubt = purges
+            .doubt(&messages[0], scope)
+            .filter(|_| load.mail.is_some() && !load.brings_back_untraceable);
+        doubt.map(|objection| Ok(LoadOutcome::PurgedMail(objection, None)))
     }
 }
 
 impl Load {
-    /// What the request says of the record's message, or else what the record does.
-    fn message_of(&self, document: &Document, id: MailId) -> Cow<'_, MailMessage> {
-        if let Some(message) = self.mail.as_ref().and_then(|mail| mail.get(id.message)) {
-            return Cow::Borrowed(message);
-        }
-        let message_id = match document.attributes.get(MailMessage::MESSAGE_ID) {
-            Some(Value::Keyword(own)) if id.part.is_empty() => Some(own.clone()),
+    /// What the request says of the record's family, and then the Message-ID that the record has itself, as an attached
+    /// message does. The request has the last word on that of the family's own message.
+    fn messages_of(&self, document: &Document, id: MailId) -> impl Iterator<Item = Cow<'_, MailMessage>> {
+        let described = self.mail.as_ref().and_then(|mail| mail.get(id.message));
+        let own = match document.attributes.get(MailMessage::MESSAGE_ID) {
+            Some(Value::Keyword(own)) if described.is_none() || !id.part.is_empty() => Some(own.clone()),
             _ => None,
         };
-        Cow::Owned(MailMessage { message_id, ..MailMessage::default() })
+        let own = own.map(|it| Cow::Owned(MailMessage { message_id: Some(it), ..MailMessage::default() }));
+        [described.map(Cow::Borrowed).unwrap_or_default()].into_iter().chain(own)
     }
 
     /// Mail is what a document began as. So of the fields in which they `differ`, it leaves those alone that a later

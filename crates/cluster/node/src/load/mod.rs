@@ -332,12 +332,12 @@ impl LoadPlan {
     /// Lets the caller add validated vectors to each of those, or take it out by giving it another verdict.
     pub fn revise(&mut self, mut revise: impl FnMut(&mut Document) -> Option<LoadOutcome>) {
         let verdicts = self.documents.iter_mut().filter_map(|(&place, it)| Some((place, revise(it)?)));
-        Vec::from_iter(verdicts).into_iter().for_each(|(place, verdict)| self.withdraw(place, verdict));
+        Vec::from_iter(verdicts).into_iter().for_each(|(place, verdict)| self.withdraw(place, Ok(verdict)));
     }
 
     /// Takes a record's document out.
-    fn withdraw(&mut self, place: usize, verdict: LoadOutcome) {
-        self.verdicts[place].1 = Ok(verdict);
+    fn withdraw(&mut self, place: usize, verdict: Result<LoadOutcome>) {
+        self.verdicts[place].1 = verdict;
         self.documents.remove(&place);
         self.overruled.remove(&place);
     }

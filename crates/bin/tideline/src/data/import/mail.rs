@@ -157,7 +157,8 @@ impl<'a> MailCheck<'a> {
         let asked = records.iter().map(|it| (it, it.document.id.clone())).collect();
         let standings = standings(self.remote, asked, &self.bring_back).await?;
         let new = Vec::from_iter(records.iter().filter(|it| standings[&it.document.id] == Standing::New));
-        let objections = objections(self.remote, new.clone(), &other_forms, &self.bring_back).await?;
+        let objections =
+            objections(self.remote, self.fields, new.clone(), &other_forms, &self.bring_back).await?;
         let sought = new.iter().filter(|it| self.minds_deleted() && it.family() == it.document.id);
         let deleted = deleted_among(self.remote, self.fields, sought.copied().collect()).await?;
         let renamed = self.purged_by_former_names(&records, new, &objections).await?;

@@ -4,16 +4,20 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use tideline_api::{LoadRequest, MessageBody, PurgedCopy, Removal};
-use tideline_model::{DocId, MailId, MailObjection};
+use tideline_files::Fields;
+use tideline_model::{DocId, MailId, MailMessage, MailObjection};
 
 use super::records::Record;
 use super::standing::{RECORDS_A_LOOKUP, outline};
 use crate::data::Remote;
 
 /// What a load must be told of this record's message, under that message's id.
-pub fn described(record: &Record) -> (String, MessageBody) {
+pub fn described(fields: &Fields, record: &Record) -> (String, MessageBody) {
     let origin = record.origin();
-    let message_id = origin.message_id.as_deref().map(str::to_owned);
+    // A purge leaves the hash only of an attribute of this name.
+    let name = MailMessage::MESSAGE_ID;
+    let is_stored = fields.attribute_of(name) == name && !fields.ignored.iter().any(|it| it == name);
+    let message_id = origin.message_id.as_deref().filter(|_| is_stored).map(str::to_owned);
     (
         record.family().to_string(),
         MessageBody { message_id, has_uncertain_ends: origin.has_uncertain_ends, ..MessageBody::default() },
@@ -23,13 +27,14 @@ pub fn described(record: &Record) -> (String, MessageBody) {
 /// Those of the records that a load would keep out, by their ids. It assumes that each may have had other bytes.
 pub async fn objections(
     remote: &Remote,
+    fields: &Fields,
     records: Vec<&Record>,
     copies: &BTreeMap<DocId, Vec<DocId>>,
     bring_back: &[Removal],
 ) -> Result<BTreeMap<DocId, PurgedCopy>> {
     let mut objections = BTreeMap::new();
     for records in records.chunks(RECORDS_A_LOOKUP) {
-        let mut mail = BTreeMap::from_iter(records.iter().map(|it| described(it)));
+        let mut mail = BTreeMap::from_iter(records.iter().map(|it| described(fields, it)));
         for (id, message) in &mut mail {
             message.copies = copies.get(&id.as_str().into()).cloned().unwrap_or_default();
             message.may_have_changed = true;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::{LoadRequest, LoadResponse};
-use tideline_files::BadRecord;
+use tideline_files::{BadRecord, Fields};
 use tideline_model::{DocId, MailMessage, Snapshot, names_custodian};
 use tokio::task::JoinHandle;
 
@@ -90,7 +90,7 @@ impl<'a> Sender<'a> {
         self.has_custodian = records.options.fields.constants.keys().any(|it| names_custodian(it));
         self.first_named = survey.first_set_aside;
         let offset = self.progress.offset();
-        let mut batch = Batch::default();
+        let (mut batch, fields) = (Batch::default(), &records.options.fields);
         let mut met = 0;
         while let Some(record) = records.next()? {
             // The survey has named the bad records.
@@ -105,12 +105,12 @@ impl<'a> Sender<'a> {
                 continue;
             }
             if !batch.has_room_for(&record, self.batch_size) {
-                self.send(std::mem::take(&mut batch)).await?;
+                self.send(std::mem::take(&mut batch), fields).await?;
             }
             batch.bytes += record.document.total_bytes();
             batch.records.push(record);
         }
-        self.send(batch).await?;
+        self.send(batch, fields).await?;
         while !self.in_flight.is_empty() {
             self.settle_oldest().await?;
         }
@@ -118,10 +118,11 @@ impl<'a> Sender<'a> {
         Ok(())
     }
 
-    async fn send(&mut self, Batch { records, .. }: Batch) -> Result<()> {
+    async fn send(&mut self, Batch { records, .. }: Batch, fields: &Fields) -> Result<()> {
         let Some(last) = records.last() else { return Ok(()) };
         let (last_number, columns) = (last.number, last.columns.to_vec());
-        let mail = last.mail_origin.is_some().then(|| records.iter().map(described).collect());
+        let mail =
+            last.mail_origin.is_some().then(|| records.iter().map(|it| described(fields, it)).collect());
         let only_adds_mail = !self.template.replace && mail.is_some();
         if self.in_flight.len() == BATCHES_IN_FLIGHT {
             self.settle_oldest().await?;

@@ -33,7 +33,13 @@ pub async fn standings(
         let body =
             |(record, id): &(&Record, DocId)| DocumentBody { id: id.clone(), ..outline(remote, record) };
         let (documents, bring_back) = (chunk.iter().map(body).collect(), bring_back.to_vec());
-        let request = LoadRequest { documents, bring_back, dry_run: true, ..Default::default() };
+        let request = LoadRequest {
+            documents,
+            bring_back,
+            mail: Some(BTreeMap::new()),
+            dry_run: true,
+            ..Default::default()
+        };
         let answer = remote.load(&request).await?;
         standings.extend(answer.deleted.into_iter().chain(answer.purged).map(|id| (id, Standing::Removed)));
         let new = answer.inserted.into_iter().chain(answer.purged_copies.into_iter().map(|it| it.id));

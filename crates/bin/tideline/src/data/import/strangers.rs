@@ -47,8 +47,9 @@ impl Strangers {
         is_new_mail: bool,
     ) -> impl Iterator<Item = (Record, String)> {
         self.0.into_values().flat_map(move |(strangers, _)| {
-            let has_changed =
-                strangers.iter().any(|it| it.original(claimed).is_some_and(|(_, differs)| differs));
+            let has_changed = strangers
+                .iter()
+                .any(|it| it.original(claimed).is_some_and(|(id, _)| stem_of(id) != stem_of(&it.id)));
             strangers.into_iter().flat_map(move |stranger| {
                 let reason = match stranger.original(claimed) {
                     Some((id, differs)) => (!is_new_mail).then(|| doubled(id, differs)),
@@ -63,10 +64,15 @@ impl Strangers {
 impl Stranger {
     /// The document that it most likely is, and whether that surely had other bytes.
     fn original(&self, claimed: &HashSet<DocId>) -> Option<(&DocId, bool)> {
-        let stem = |id| MailId::parse(DocId::as_str(id)).and_then(MailId::stem);
         let unclaimed = self.copies.iter().filter(|id| !claimed.contains(id));
-        unclaimed.map(|id| (id, stem(id).is_some() && stem(id) != stem(&self.id))).min_by_key(|it| it.1)
+        unclaimed
+            .map(|id| (id, stem_of(id).is_some() && stem_of(id) != stem_of(&self.id)))
+            .min_by_key(|it| it.1)
     }
+}
+
+fn stem_of(id: &DocId) -> Option<&str> {
+    MailId::parse(id.as_str())?.stem()
 }
 
 fn doubled(id: &DocId, differs: bool) -> String {
