@@ -218,7 +218,8 @@ class Cluster:
 class Proxy(ThreadingHTTPServer):
     """Passes requests on to a node, and its answers back through `meddle(path, request, answer)`.
 
-    That returns the answer to give, an error code to refuse with, or None to hang up.
+    That returns the answer to give, an error code to refuse with, or None to hang up. It isn't shown the
+    request for the position, which comes before a change.
     """
 
     def __init__(self, cluster, meddle):
@@ -238,7 +239,8 @@ class Relay(BaseHTTPRequestHandler):
         response = cluster.http.request(self.command, cluster.urls[0] + self.path, content=body, auth=None)
         is_json = "json" in response.headers["content-type"]
         status, answer = response.status_code, response.json() if is_json else response.content
-        answer = self.server.meddle(self.path, json.loads(body or "{}"), answer)
+        if self.path != "/v1/position":
+            answer = self.server.meddle(self.path, json.loads(body or "{}"), answer)
         if isinstance(answer, str):
             status, answer = 500, {"error": {"code": answer, "message": "staged", "retryable": False}}
         if answer is not None:

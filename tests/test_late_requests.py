@@ -4,10 +4,12 @@ import os
 import re
 import signal
 import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from itertools import takewhile
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from queue import SimpleQueue
 from urllib.parse import urlsplit
 
 import pytest
@@ -31,41 +33,58 @@ REQUESTS = {
 HARMFUL = [request for kind, request in REQUESTS.items() if kind != "split"]
 
 
-class Detour:
-    """An address at which requests are taken down and never answered."""
+class Detour(ThreadingHTTPServer):
+    """An address at which changes are taken down and never answered. It tells the cluster's position."""
 
-    def __init__(self):
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.listener.settimeout(TIMEOUT_S)
-        self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
+    def __init__(self, cluster):
+        super().__init__(("127.0.0.1", 0), TakingDown)
+        self.cluster, self.taken = cluster, SimpleQueue()
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
+
+    def __exit__(self, *_):
+        self.shutdown()
+        self.server_close()
 
     def bytes_of(self, request, client):
         with pytest.raises(tideline.OutcomeUnknown):
             request(client)
-        with self.listener.accept()[0] as connection, connection.makefile("rb") as stream:
-            return stream.read()
+        return self.taken.get(timeout=TIMEOUT_S)
 
-    def bytes_of_command(self, cluster, *words):
-        """Its first request, which must have no body. Another connection probes for HTTP/2."""
-        with cluster.spawn(*words, "--url", self.url) as child:
-            while True:
-                with self.listener.accept()[0] as connection, connection.makefile("rb") as stream:
-                    head = b"".join(takewhile(bytes.strip, stream))
-                if not head.startswith(b"PRI "):
-                    child.kill()
-                    return head + b"\r\n"
+    def bytes_of_command(self, *words):
+        self.cluster.refuse(*words, "--url", self.url)
+        return self.taken.get(timeout=TIMEOUT_S)
+
+
+class TakingDown(BaseHTTPRequestHandler):
+    def do_GET(self):
+        answer = self.server.cluster.http.get(self.server.cluster.urls[0] + self.path)
+        self.send_response(answer.status_code)
+        self.send_header("Tideline-Position", answer.headers["Tideline-Position"])
+        self.end_headers()
+        self.wfile.write(answer.content)
+
+    def take_down(self):
+        head = "".join(f"{name}: {value}\r\n" for name, value in self.headers.items())
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.taken.put(self.raw_requestline + head.encode() + b"\r\n" + body)
+
+    do_POST = do_PUT = do_DELETE = take_down
+
+    def log_message(self, *_):
+        pass
 
 
 def given_up(cluster, requests, *, is_dated):
     """What a client sends for each of the requests."""
-    client, detour = cluster.client(cluster.urls[0], retry_for_s=0), Detour()
+    client, detour = cluster.client(cluster.urls[0], retry_for_s=0), Detour(cluster)
     for name in NAMES:
         client.create_collection(name, shards=1).write([{"id": "a"}])
     client.collection("held").place_hold("trial")
     client.set_grant("contractors", role="read")
-    impatient = cluster.client(detour.url, timeout_s=0.2, retry_for_s=0)
+    impatient = cluster.client(detour.url, retry_for_s=0)
     impatient._inner._transport._nodes.position = client._inner._transport._nodes.position
-    with detour.listener:
+    with detour:
         sent = [detour.bytes_of(request, impatient) for request in requests]
     return sent if is_dated else [re.sub(rb"(?i)tideline-position: .*\n", b"", it) for it in sent]
 
@@ -142,13 +161,13 @@ def test_a_client_that_has_missed_the_changes_of_others_needs_no_retry(tmp_path)
 
 def test_a_clients_first_request_undoes_nothing(own_cluster):
     given_up(own_cluster, [], is_dated=True)
-    detour = Detour()
-    client = own_cluster.client(detour.url, timeout_s=0.2, retry_for_s=0)
+    detour = Detour(own_cluster)
+    client = own_cluster.client(detour.url, retry_for_s=0)
     # It has no position, as after an answer that lost its headers. A new client would ask for one.
     client._inner._transport._nodes.has_answered = True
-    with detour.listener:
+    with detour:
         requests = [detour.bytes_of(request, client) for request in REQUESTS.values()]
-        requests.append(detour.bytes_of_command(own_cluster, "hold", "--release", "held", "trial"))
+        requests.append(detour.bytes_of_command("hold", "--release", "held", "trial"))
     take_back(own_cluster)
     assert_no_effect(own_cluster, (deliver(connect(own_cluster), request) for request in requests))
 
@@ -232,14 +251,14 @@ def test_requests_that_waited_inside_a_running_node_undo_nothing(own_cluster):
 
 def test_a_late_cancellation_spares_a_split_that_was_asked_for_again(tmp_path):
     with Cluster(tmp_path / "cluster", nodes=4) as cluster:
-        client, detour = cluster.client(cluster.urls[:3]), Detour()
+        client, detour = cluster.client(cluster.urls[:3]), Detour(cluster)
         cases = client.create_collection("cases", shards=4)
         # The split lasts while a node is down.
         cluster.stop(3)
         cases.split(8)
-        impatient = cluster.client(detour.url, timeout_s=0.2, retry_for_s=0)
+        impatient = cluster.client(detour.url, retry_for_s=0)
         impatient._inner._transport._nodes.position = client._inner._transport._nodes.position
-        with detour.listener:
+        with detour:
             request = detour.bytes_of(lambda it: it.collection("cases").cancel_split(), impatient)
         cases.split(8)
         with deliver(connect(cluster), request) as connection:

@@ -73,6 +73,9 @@ class AsyncIo:
             ) as response:
                 return response.status, response.headers, await response.read()
 
+    async def for_one_try(self, node: str) -> "AsyncIo":
+        return self
+
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 

@@ -10,10 +10,12 @@ import threading
 import time
 from collections.abc import Awaitable, Coroutine, Mapping
 from concurrent.futures import CancelledError, Future
+from contextlib import suppress
 from contextvars import ContextVar
 from http.cookiejar import CookieJar
 from typing import Any, Protocol, TypeVar, cast
 
+import anyio
 import httpx
 
 from ._http1 import Http1Transport
@@ -41,6 +43,9 @@ class Io(Protocol):
     ) -> tuple[int, Mapping[str, str], bytes]:
         """Returns the status, the headers and the body, or raises `NotSent` or `NoAnswer`."""
 
+    async def for_one_try(self, node: str) -> "Io":
+        """The surest way to this node, for a change that can't be sent again."""
+
     async def sleep(self, seconds: float) -> None: ...
 
     def start(self, work: Coroutine[Any, Any, T]) -> Task[T]: ...
@@ -57,6 +62,7 @@ class BlockingIo:
     def __init__(self, trust: ssl.SSLContext, *, http2: bool) -> None:
         self._trust, self._uses_http2 = trust, http2
         self._pools = {os.getpid(): self._new_pool()}
+        self._plain = BlockingIo(trust, http2=False) if http2 else None
 
     def _new_pool(self) -> Http2Client | httpx.Client:
         if self._uses_http2:
@@ -83,9 +89,18 @@ class BlockingIo:
             response = self._http.request(method, url, headers=encoded, content=content, timeout=timeout)
         except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as fault:
             raise NotSent(f"can't reach {url}: {fault}") from fault
-        except httpx.RequestError as fault:
+        # With HTTP/2 over TLS, httpx lets the errors of the layers beneath it through.
+        except (httpx.RequestError, ssl.SSLError, anyio.EndOfStream, anyio.BrokenResourceError) as fault:
             raise NoAnswer(f"no answer from {url}: {fault!r}") from fault
         return response.status_code, response.headers, response.content
+
+    async def for_one_try(self, node: str) -> "BlockingIo":
+        """With HTTP/2, httpx loses the answer if a proxy ends the connection. Some speak nothing else."""
+        if self._plain:
+            with suppress(NotSent, NoAnswer):
+                await self._plain.request("GET", f"{node}/livez", {}, None, CONNECT_TIMEOUT_S)
+                return self._plain
+        return self
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
@@ -95,6 +110,8 @@ class BlockingIo:
 
     async def close(self) -> None:
         self._http.close()
+        if self._plain:
+            await self._plain.close()
 
 
 class _ThreadTask(Task[T]):

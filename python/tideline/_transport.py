@@ -10,7 +10,8 @@ import threading
 import time
 import uuid
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from contextlib import suppress
+from dataclasses import dataclass
 from datetime import date
 from functools import cache
 from itertools import chain
@@ -26,7 +27,6 @@ from .errors import (
     Incomplete,
     InvalidRequest,
     NoAnswer,
-    NotFound,
     NotSent,
     OutcomeUnknown,
     TooLarge,
@@ -37,16 +37,37 @@ DEFAULT_URL = "http://127.0.0.1:7700"
 PLACEHOLDER = uuid.uuid4().hex
 GROUP_HEADER = "Tideline-Group"
 POSITION_HEADER = "Tideline-Position"
-#: How a node of release 0.8.0 refuses a name in the query. It has done nothing, and another may be upgraded.
-NO_ROUTE = re.compile("there is no route /|the Allow header says what it takes")
+UID_HEADER = "Tideline-Uid"
 #: A position in the log, perhaps with the names of that log and of its moment.
 PLACE = re.compile(r"[0-9]+(\.\w+)*")
-#: A refusal as late had no effect, and tells the newer position. Only yet another change can cause one more.
+#: A write with a key that is refused as late has had no effect. Only yet another change can refuse it again.
 RESENDS_IF_LATE = 3
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 2.0
 #: After these, a change may or may not have been made.
 UNKNOWN_OUTCOMES = (NoAnswer, OutcomeUnknown)
+#: Any other status from 400 to 499 is a gateway's last word.
+PASSING_STATUSES = (408, 429)
+
+_noting = threading.Lock()
+
+
+def _renew_lock() -> None:
+    """A thread that held it does not exist in a forked process."""
+    global _noting
+    _noting = threading.Lock()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_renew_lock)
+
+
+class _Late(OutcomeUnknown):
+    """A change without a key was refused as late. A gateway may have sent it twice, with success at first."""
+
+
+class _Barred(NoAnswer):
+    """A gateway has refused the request, and would do so again."""
 
 
 class Base64(bytes):
@@ -63,23 +84,32 @@ class Nodes:
     has_answered: bool = False
     #: The highest place in the log that a node has given. Until then it is one from before any change.
     position: str = "0"
-    lock: threading.Lock = field(default_factory=threading.Lock)
 
     def note_answer(self, sent: str, given: str) -> None:
         """A node gives a place of another log only if that replaces the log of the one that was `sent`."""
-        with self.lock:
+        with _noting:
             if _log_of(given) == _log_of(self.position):
-                self.position = max(self.position, given, key=lambda place: int(place.partition(".")[0]))
+                self.position = max(self.position, given, key=_number_of)
             elif _log_of(sent) == _log_of(self.position):
                 self.position = given
 
 
 @dataclass
 class Dating:
-    """The position with which a request was last sent. A write keeps it once a try may have taken effect."""
+    """The position with which a request is sent. Only a write with an idempotency key gets a newer one."""
 
     position: str = "0"
+    #: For such a write, whether a try may have taken effect. Only a refusal renews its position from then on.
     is_in_doubt: bool = False
+    #: Whether it is any other change, which learns its position before its first try.
+    is_for_good: bool = False
+    is_learnt: bool = False
+    #: Whether a gateway may drop the header.
+    is_in_url: bool = False
+
+    def url(self, url: str) -> str:
+        number = _number_of(self.position)
+        return f"{url}{'&' if '?' in url else '?'}position={number}" if self.is_in_url else url
 
 
 class Transport:
@@ -120,6 +150,12 @@ class Transport:
         view._headers = self._headers | {GROUP_HEADER: _one_line(group)}
         return view
 
+    def keeping_to(self, uid: str) -> Self:
+        """Its requests are refused once that collection has been dropped, even if another has its name."""
+        view = copy.copy(self)
+        view._headers = self._headers | {UID_HEADER: uid}
+        return view
+
     def get_blocking(self, path: str) -> Any:
         """For code that can't await, whichever client it has its data from."""
         view = copy.copy(self)
@@ -129,17 +165,32 @@ class Transport:
     async def read(self, method: str, path: str, body: Mapping[str, Any] | None = None) -> Any:
         """Doesn't retry an `Incomplete` search that has a deadline or may have been cancelled."""
         may_be_stopped = body is not None and ("request_id" in body or "timeout_ms" in body)
-        return await self._send_with_retries(method, path, body, (Incomplete,) if may_be_stopped else (), [])
+        final = (Incomplete,) if may_be_stopped else ()
+        return await self._send_with_retries(method, path, body, Dating(), final, [])
 
     async def change(
-        self, method: str, path: str, body: Mapping[str, Any] | None, *, repeatable: bool
+        self,
+        method: str,
+        path: str,
+        body: Mapping[str, Any] | None,
+        *,
+        repeatable: bool,
+        until: Callable[[Any], bool] = lambda _: True,
     ) -> Any:
-        """Raises `OutcomeUnknown` if all attempts fail and any of them may have taken effect."""
+        """Raises `OutcomeUnknown` if all attempts fail and any of them may have taken effect.
+
+        It is sent again, with the same date, until its answer passes that test.
+        """
         failures: list[Error] = []
+        final = (_Late,) if repeatable else UNKNOWN_OUTCOMES
+        # The change may choose its own `io`.
+        view, dating = copy.copy(self), Dating(is_for_good="idempotency_key" not in (body or {}))
         try:
-            return await self._send_with_retries(
-                method, path, body, () if repeatable else UNKNOWN_OUTCOMES, failures
-            )
+            while not until(
+                answer := await view._send_with_retries(method, path, body, dating, final, failures)
+            ):
+                pass
+            return answer
         except Error as last:
             if not any(isinstance(failure, UNKNOWN_OUTCOMES) for failure in failures):
                 raise
@@ -157,73 +208,93 @@ class Transport:
         method: str,
         path: str,
         body: Mapping[str, Any] | None,
+        dating: Dating,
         final: tuple[type[Error], ...],
         failures: list[Error],
     ) -> Any:
         content = None if body is None else encoded(body)
         timeout_s = self._timeout_s + (body or {}).get("timeout_ms", 0) / 1000
         deadline = time.monotonic() + self._retry_for_s
-        pause_s, dating, is_keyed = FIRST_PAUSE_S, Dating(), "idempotency_key" in (body or {})
+        pause_s, io, is_keyed = FIRST_PAUSE_S, self.io, "idempotency_key" in (body or {})
         while True:
             node = self._nodes.current
             try:
                 if is_keyed and self._nodes.position == "0" and not self._nodes.has_answered:
-                    await self._learn_position(self._nodes.urls[node] + path.rpartition("/")[0])
+                    # After a lost answer, a write dated 0 could not tell an old drop from a new one.
+                    await self._ask_first("HEAD", self._nodes.urls[node] + path.rpartition("/")[0])
+                if dating.is_for_good and not dating.is_learnt:
+                    self.io = await io.for_one_try(self._nodes.urls[node])
+                    await self._learn_position(self._nodes.urls[node], dating)
                 return await self._send(method, self._nodes.urls[node] + path, content, timeout_s, dating)
             except Error as failure:
                 failures.append(failure)
                 dating.is_in_doubt |= isinstance(failure, UNKNOWN_OUTCOMES) and is_keyed
-                is_old = "?" in path and isinstance(failure, NotFound) and NO_ROUTE.search(str(failure))
-                if failure.retryable or is_old:
+                if failure.retryable:
                     self._nodes.current = (node + 1) % len(self._nodes.urls)
-                if is_old and len(failures) < len(self._nodes.urls):
-                    continue
-                if is_old:
-                    raise Conflict(f"only an upgraded node takes this request: {failure}") from None
                 if not failure.retryable or isinstance(failure, final):
                     raise
                 if len(failures) % len(self._nodes.urls) != 0:
                     continue
                 # If no node has ever answered, a wrong address is more likely than an outage.
-                if not self._nodes.has_connected or time.monotonic() >= deadline:
+                is_barred = all(isinstance(it, _Barred) for it in failures[-len(self._nodes.urls) :])
+                if not self._nodes.has_connected or is_barred or time.monotonic() >= deadline:
                     # Prefer an error that a node sent to a refused connection, which says less.
                     reasons = (it for it in reversed(failures) if not isinstance(it, NotSent))
                     raise next(reasons, failure) from None
             await self.io.sleep(random.uniform(pause_s / 2, pause_s))
             pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
-    async def _learn_position(self, collection_url: str) -> None:
-        """After a lost answer, a write dated 0 could not tell an old drop of its name from a new one."""
+    async def _learn_position(self, node: str, dating: Dating) -> None:
+        """A refusal that would not pass is left to the change itself, which will get it too."""
+        status, reply = await self._ask_first("GET", f"{node}/v1/position")
+        if status == 404:
+            # A node of release 0.9.0 has no such route.
+            status, _ = await self._ask_first("HEAD", f"{node}/v1/collections")
+        if status >= 500:
+            failure = _failure(status, node, reply)
+            raise (
+                NotSent(f"the change was not sent: {failure}")
+                if isinstance(failure, UNKNOWN_OUTCOMES)
+                else failure
+            )
+        dating.position, dating.is_learnt = self._nodes.position, True
+        with suppress(ValueError, LookupError, TypeError):
+            # A gateway may have dropped the header.
+            dating.position = max(dating.position, str(int(json.loads(reply)["position"])), key=_number_of)
+
+    async def _ask_first(self, method: str, url: str) -> tuple[int, bytes]:
         try:
-            await self._exchange("HEAD", collection_url, None, self._timeout_s, Dating())
+            status, reply, _ = await self._exchange(method, url, None, self._timeout_s, Dating())
         except NoAnswer as silence:
             self._nodes.has_connected = True
-            raise NotSent(f"the write was not sent: {silence}") from silence
+            raise NotSent(f"the change was not sent: {silence}") from silence
+        self._nodes.has_connected = True
+        return status, reply
 
     async def _exchange(
         self, method: str, url: str, content: bytes | None, timeout_s: float, dating: Dating
     ) -> tuple[int, bytes, str | None]:
         """Says which position this client has seen, so that a node can tell if the request is late."""
-        dated_url = url
         for _ in range(1 + RESENDS_IF_LATE):
-            if not dating.is_in_doubt:
+            if not (dating.is_in_doubt or dating.is_learnt):
                 dating.position = self._nodes.position
             dated = self._headers | given(**{POSITION_HEADER: dating.position})
-            status, headers, reply = await self.io.request(method, dated_url, dated, content, timeout_s)
+            status, headers, reply = await self.io.request(method, dating.url(url), dated, content, timeout_s)
             self._nodes.has_answered = True
-            newer, is_dropped = _lateness(reply) if status == 429 else (None, False)
+            late = _lateness(reply) if status == 429 else None
             place = headers.get(POSITION_HEADER, "")
             # A gateway may have dropped the header.
-            place = place if PLACE.fullmatch(place) else newer or dating.position
+            place = place if PLACE.fullmatch(place) else str(late["position"]) if late else dating.position
             self._nodes.note_answer(dating.position, place)
-            if newer is None:
+            if late is None:
                 break
+            if dating.is_for_good and dating.is_in_url:
+                raise _Late(late["message"].partition(". If it is still wanted")[0])
             # A new collection of the same name doesn't know the first try's idempotency key.
-            if dating.is_in_doubt and is_dropped:
+            if dating.is_in_doubt and late.get("dropped") is True:
                 raise Conflict("the collection may have been dropped since the first try")
-            dating.position = place
-            # A gateway may drop the request's header too.
-            dated_url = f"{url}{'&' if '?' in url else '?'}position={newer}"
+            # A gateway may drop the request's header too, so even the same date is worth another try.
+            dating.position, dating.is_in_url = dating.position if dating.is_for_good else place, True
         return status, reply, headers.get("tideline-fingerprint")
 
     async def _send(
@@ -235,37 +306,43 @@ class Transport:
             self._nodes.has_connected = True
             raise
         self._nodes.has_connected = True
-        if 300 <= status < 400:
-            raise InvalidRequest(f"{url} redirects with status {status}; give a URL that needs no redirect")
-        try:
-            answer = json.loads(reply)
+        with suppress(ValueError, TypeError):
             if status == 200:
+                answer = json.loads(reply)
                 return answer | {"fingerprint": fingerprint} if fingerprint else answer
-            error = answer["error"]
-            if not isinstance(error["retryable"], bool):
-                raise TypeError("a gateway's errors may have a code and a message too")
-            raise BY_CODE.get(error["code"], Error)(
-                error["message"], error.get("shards", ()), error.get("ids", ())
-            )
-        except (ValueError, LookupError, TypeError) as fault:
-            message = f"status {status} from {url}, but not from a node"
-            # A proxy may give other statuses although the node got the request.
-            if status == 413:
-                raise TooLarge(f"{message}: raise the proxy's limit on a request's body to 64 MiB") from None
-            raise NoAnswer(message) from fault
+        raise _failure(status, url, reply)
+
+
+def _failure(status: int, url: str, reply: bytes) -> Error:
+    if 300 <= status < 400:
+        return InvalidRequest(f"{url} redirects with status {status}; give a URL that needs no redirect")
+    with suppress(ValueError, LookupError, TypeError):
+        error = json.loads(reply)["error"]
+        # A gateway's errors may have a code and a message too.
+        if isinstance(error["retryable"], bool):
+            kind = BY_CODE.get(error["code"], Error)
+            return kind(error["message"], error.get("shards", ()), error.get("ids", ()))
+    message = f"status {status} from {url}, but not from a node"
+    if status == 413:
+        return TooLarge(f"{message}: raise the proxy's limit on a request's body to 64 MiB")
+    # A proxy may give other statuses although the node got the request.
+    return _Barred(message) if 400 <= status < 500 and status not in PASSING_STATUSES else NoAnswer(message)
+
+
+def _number_of(place: str) -> int:
+    return int(place.partition(".")[0])
 
 
 def _log_of(place: str) -> list[str]:
     return place.split(".")[1:2]
 
 
-def _lateness(refusal: bytes) -> tuple[str | None, bool]:
-    """For a refusal as late, the new position, and whether the collection may have been dropped since."""
-    try:
+def _lateness(refusal: bytes) -> dict[str, Any] | None:
+    """The error, if it is a refusal as late."""
+    with suppress(ValueError, LookupError, TypeError):
         error = json.loads(refusal)["error"]
-        return str(int(error["position"])), error.get("dropped") is True
-    except (ValueError, LookupError, TypeError):
-        return None, False
+        return {**error, "position": int(error["position"])}
+    return None
 
 
 def _headers(key: str | None, user: str | None) -> dict[str, str]:

@@ -47,7 +47,7 @@ class Upload:
         #: The ids that came again without a vector.
         self._repeated: set[str] = set()
 
-    async def send_all(self, batches: Iterable[list[Body]]) -> Uploaded:
+    async def send_all(self, batches: Iterable[list[Body]]) -> None:
         """Batches that share an id are sent in turn. So is the first, which shows most mistakes."""
         in_flight: deque[tuple[set[str], Task[None]]] = deque()
 
@@ -78,7 +78,6 @@ class Upload:
                 task.cancel()
         if self._options["embed"]:
             await self._embed_repeated()
-        return self._finish()
 
     async def _send(self, batch: list[Body]) -> None:
         for body in batch:
@@ -103,7 +102,7 @@ class Upload:
             pending = set(answer["pending"])
             rest = [body for body in rest if body["id"] in pending]
 
-    def _finish(self) -> Uploaded:
+    def outcome(self) -> Uploaded:
         named = self._different.keys() | self._unembedded.keys()
         counts = Counter(outcome for id, (outcome, _) in self._outcomes.items() if id not in named)
         uploaded = Uploaded(max(self._snapshots))

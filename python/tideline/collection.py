@@ -6,7 +6,7 @@ import json
 import re
 import uuid
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
 
@@ -17,7 +17,7 @@ from ._documents import OWN_FIELDS, batches, columns, copied, document_body, las
 from ._paths import named, path_of, query_of
 from ._transport import Transport, encoded, given
 from ._upload import Upload
-from .errors import Error, InvalidRequest, TooLarge
+from .errors import Conflict, Error, InvalidRequest, TooLarge
 from .history import Change
 from .ranking import AsyncRanking, Pager
 from .reports import Explanation, TermReport
@@ -115,8 +115,10 @@ class Searchable(ABC):
             query["filter"] = await self._without_sentences(filter)
         # `k` may not exceed the window, and a wider window would be another ranking.
         page_size = min(page_size, fusion_window(query) or page_size)
-        search = partial(self.search, **query)
-        ranking = await AsyncRanking.begin(Pager(search, page_size), snapshot)
+        pager = Pager(partial(self.search, **query), page_size)
+        first = await pager.page(snapshot=snapshot, count=True)
+        pager.search = search = partial(self._as_searched(first).search, **query)
+        ranking = AsyncRanking(pager, first)
         if ranking.cut_by_window and not query.get("fusion"):
             matches = (await search(fusion=SUM, k=1, count=True, snapshot=ranking.snapshot)).count
             if matches != ranking.count:
@@ -125,6 +127,10 @@ class Searchable(ABC):
                     f"Give fusion={SUM} for all of them, or fusion={{'rrf': {{}}}} for those in the window"
                 )
         return ranking
+
+    def _as_searched(self, answer: Answer) -> Searchable:
+        """Exactly the collections that have given this answer."""
+        return self
 
     @abstractmethod
     async def _search(self, body: dict[str, Any]) -> Answer: ...
@@ -186,25 +192,20 @@ class AsyncCollection(Searchable):
 
     async def close_into(self, archive: str) -> None:
         """Moves it into one of the nodes' `archives`, its only copy from then on, and waits for that."""
-        while (await self._change_state("close", archive))["state"] != "closed":
-            pass
+        await self._change_state("close", archive, lambda it: it["state"] == "closed")
 
     async def open(self, archive: str | None = None) -> None:
         """Brings it back, by default from the archive that it was closed into. Returns once it is open."""
-        while (await self._change_state("open", archive))["state"] != "open":
-            pass
+        await self._change_state("open", archive, lambda it: it["state"] == "open")
 
     async def promote(self) -> int:
         """Lets a second site's copy take writes. Returns the last write that it has of the first site."""
-        while "follows" in (promoted := await self._change_state("promote", None)):
-            pass
-        return int(promoted["snapshot"])
+        return int((await self._change_state("promote", None, lambda it: "follows" not in it))["snapshot"])
 
-    async def _change_state(self, route: str, archive: str | None) -> Any:
+    async def _change_state(self, route: str, archive: str | None, until: Callable[[Any], bool]) -> Any:
         """The node waits ten seconds for the change, and goes on with it afterwards."""
-        return await self._transport.change(
-            "POST", self._path(route), given(archive=archive), repeatable=True
-        )
+        body = given(archive=archive)
+        return await self._transport.change("POST", self._path(route), body, repeatable=True, until=until)
 
     async def write(
         self,
@@ -309,12 +310,18 @@ class AsyncCollection(Searchable):
         scope = described.get("cluster_by")
         if move or described["attributes"].get(scope) not in ("keyword", "integer", "boolean"):
             scope = None
-        change = partial(self._change, key=None)
+        change = partial(
+            AsyncCollection(self._transport.keeping_to(described["uid"]), self.name)._change, key=None
+        )
         upload = Upload(self._transport.io, change, options, described["snapshot"], scope)
         # An empty cell says that there is no text, but a missing field says nothing.
         blank = {"text": ""} if "text" in names else {}
         parts = batches(last_bodies(documents, vectors, scope), batch_size)
-        return await upload.send_all([blank | body for body in batch] for batch in parts)
+        await upload.send_all([blank | body for body in batch] for batch in parts)
+        # A gateway may have dropped the header by which each batch names its collection.
+        if (await self.describe())["uid"] != described["uid"]:
+            raise Conflict(f"{self.name} has been dropped and made again during the upload")
+        return upload.outcome()
 
     async def embed(
         self, texts: Sequence[str], role: Literal["query", "document"] = "query"

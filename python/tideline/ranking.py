@@ -5,7 +5,7 @@ from __future__ import annotations
 import json
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import replace
-from typing import Any, Self
+from typing import Any
 
 from ._io import finish
 from .errors import Incomplete, TooLarge
@@ -16,12 +16,12 @@ class Pager:
     """Fetches the pages of one search, and makes them smaller if a node finds one too large."""
 
     def __init__(self, search: Callable[..., Awaitable[Answer]], page_size: int) -> None:
-        self._search, self._page_size = search, page_size
+        self.search, self._page_size = search, page_size
 
     async def page(self, **where: Any) -> Answer:
         while True:
             try:
-                return await self._search(k=self._page_size, **where)
+                return await self.search(k=self._page_size, **where)
             except TooLarge:
                 if self._page_size == 1:
                     raise
@@ -38,10 +38,6 @@ class AsyncRanking:
         self.snapshot: int = first.snapshot
         self.count: int = first.count
         self.cut_by_window: int | None = first.cut_by_window
-
-    @classmethod
-    async def begin(cls, pager: Pager, snapshot: int | None) -> Self:
-        return cls(pager, await pager.page(snapshot=snapshot, count=True))
 
     def __bool__(self) -> bool:
         return self.count > 0

@@ -25,6 +25,9 @@ class AsyncSeveral(Searchable):
         reply = await self._transport.read("POST", path_of("search"), self._choice | body)
         return Answer.from_json(reply, partial(describe_all, self._transport, reply["collections"]))
 
+    def _as_searched(self, answer: Answer) -> Searchable:
+        return AsyncSeveral(self._transport, answer.collections, open_only=False)
+
     async def _embed(self, sentence: str) -> NDArray[np.float32]:
         """A search by a vector is refused unless all the collections have one model, so any can be asked."""
         first = (await self.search(k=1)).collections[0]

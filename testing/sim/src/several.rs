@@ -154,7 +154,7 @@ async fn search_all(node: &Node, search: Search, acknowledged: Option<Snapshot>)
         return Ok(None);
     }
     let collections = cluster_state.collections_beginning(BEGINNING).cloned().collect();
-    let several = Several::new(&cluster_state, collections, search.snapshot)?;
+    let several = Several::new(&cluster_state, collections, search.snapshot, Snapshot(0))?;
     let (search, options) = (several.validate(search)?, Options { timeout: TIMEOUT, ..Options::default() });
     let answer = node.searcher.search_several(&several, search.clone(), options, None).await?;
     Ok(Some(Served { several, search, answer, acknowledged }))

@@ -164,3 +164,8 @@ pub struct CollectionBody {
 pub struct CollectionList {
     pub collections: Vec<CollectionBody>,
 }
+
+impl CollectionBody {
+    /// A request with a `uid` in this header is refused once that collection has been dropped, whatever has its name now.
+    pub const UID_HEADER: &str = "tideline-uid";
+}

@@ -2,15 +2,16 @@
 //! change goes to a node that answers, and is never repeated once it may have taken effect.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::TryFutureExt;
-use tideline_model::{Error, ErrorCode, Place};
+use tideline_model::{Error, ErrorCode, Place, Snapshot};
 use tokio::time::{sleep, timeout};
 
+use crate::request::{BARRED, Dates};
 use crate::witness::Witness;
 use crate::{Client, Failure, Result};
 
@@ -44,7 +45,7 @@ where
             outcome => return outcome,
         };
         failures += 1;
-        if !should_retry(failures, &failure) {
+        if failure.is_barred() || !should_retry(failures, &failure) {
             return Err(failure);
         }
         tracing::debug!(%failure, "trying again");
@@ -58,20 +59,32 @@ impl Failure {
     /// Chooses which failure to report. An earlier error from a live node is more informative than
     /// a failure to connect to a dead one.
     fn after(self, earlier: Option<Failure>) -> Failure {
-        earlier.filter(|_| matches!(self, Failure::NotSent(_)) || self.lacks_route()).unwrap_or(self)
+        earlier
+            .filter(|_| matches!(self, Failure::NotSent(_)) || self.lacks_route() || self.is_barred())
+            .unwrap_or(self)
+    }
+
+    /// Whether a gateway has refused it for good. That of another node may not.
+    fn is_barred(&self) -> bool {
+        matches!(self, Failure::NotSent(cause) | Failure::NoAnswer(cause) if cause.ends_with(BARRED))
     }
 
     fn into_doubt(self) -> Failure {
+        if self.is_late() {
+            return self;
+        }
         let message = format!("it may have taken effect; the last try said: {self}");
         Failure::Refused(Error::new(ErrorCode::OutcomeUnknown, message))
     }
 
-    /// Whether the node has no such route, and so did nothing. One that has been upgraded may have it.
-    fn lacks_route(&self) -> bool {
-        let is_unrouted = |it: &str| {
-            it.starts_with("there is no route ") || it.ends_with("the Allow header says what it takes")
-        };
-        matches!(self, Failure::Refused(error) if error.code == ErrorCode::NotFound && is_unrouted(&error.message))
+    /// Whether the node has no such route or field, and so did nothing. One that has been upgraded may have it.
+    pub(crate) fn lacks_route(&self) -> bool {
+        let Failure::Refused(Error { code, message, .. }) = self else { return false };
+        match code {
+            ErrorCode::NotFound => message.starts_with("there is no route "),
+            ErrorCode::InvalidRequest => message.contains("unknown field"),
+            _ => false,
+        }
     }
 
     fn leaves_doubt(&self) -> bool {
@@ -117,6 +130,8 @@ pub struct Failover {
     nodes: Arc<[Client]>,
     current: Arc<AtomicUsize>,
     has_connected: Arc<AtomicBool>,
+    /// Without these, each call has its own.
+    dates: Option<Arc<Dates>>,
 }
 
 impl Failover {
@@ -124,7 +139,7 @@ impl Failover {
         assert!(!nodes.is_empty(), "there is a node to ask");
         let witness = nodes[0].witness.clone();
         let nodes = nodes.into_iter().map(|node| Client { witness: witness.clone(), ..node }).collect();
-        Self { nodes, current: Arc::default(), has_connected: Arc::default() }
+        Self { nodes, current: Arc::default(), has_connected: Arc::default(), dates: None }
     }
 
     /// Keeps in `folder` how far it has seen the log come, and goes on from what it finds there for these nodes.
@@ -135,14 +150,31 @@ impl Failover {
         Self { nodes, ..self }
     }
 
+    /// Its requests are refused once the collection with this uid has been dropped, even if another has its name.
+    pub fn keeping_to(&self, uid: Option<&str>) -> Self {
+        let keeping = |node: &Client| Client { uid: uid.map(str::to_owned), ..node.clone() };
+        Self { nodes: self.nodes.iter().map(keeping).collect(), ..self.clone() }
+    }
+
+    /// Takes all its calls for tries of one request, which keeps its date.
+    pub fn for_one_request(&self) -> Self {
+        Self { dates: Some(self.dates.clone().unwrap_or_default()), ..self.clone() }
+    }
+
+    /// The same, for a request that has this date already.
+    pub fn dated_at(self, position: Snapshot) -> Self {
+        let learnt = Place::bare(position).into();
+        Self { dates: Some(Dates { learnt, ..Dates::default() }.into()), ..self }
+    }
+
     /// Repeats `send` for up to two minutes while its failure is retryable. It gives up at once if
     /// no node has ever been reached, because that is more likely a wrong address than an outage.
     pub async fn with_retries<T, F>(&self, send: impl Fn(Client) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let in_doubt_since = OnceLock::new();
-        self.repeat_while(|| self.ask_while(&send, Failure::is_retryable, &in_doubt_since), |_| true).await
+        let nodes = self.for_one_request();
+        self.repeat_while(|| nodes.ask_each(&send), |_| true).await
     }
 
     /// Like [`Self::once`], but it outlasts refusals as [`Self::with_retries`] does.
@@ -150,7 +182,8 @@ impl Failover {
     where
         F: Future<Output = Result<T>>,
     {
-        self.repeat_while(|| self.once(&send), |failure| !failure.leaves_doubt()).await
+        let nodes = self.for_one_request();
+        self.repeat_while(|| nodes.once(&send), |failure| !failure.leaves_doubt()).await
     }
 
     async fn repeat_while<T, F>(&self, round: impl Fn() -> F, is_safe: fn(&Failure) -> bool) -> Result<T>
@@ -192,9 +225,7 @@ impl Failover {
             }
             send(node).await
         };
-        let outcome = self
-            .ask_while(send, |failure| failure.is_retryable() && !failure.leaves_doubt(), &OnceLock::new())
-            .await;
+        let outcome = self.ask_while(send, |failure| failure.is_retryable() && !failure.leaves_doubt()).await;
         outcome.map_err(
             |failure| if matches!(failure, Failure::NoAnswer(_)) { failure.into_doubt() } else { failure },
         )
@@ -210,25 +241,25 @@ impl Failover {
     where
         F: Future<Output = Result<T>>,
     {
-        self.ask_while(send, Failure::is_retryable, &OnceLock::new()).await
+        self.ask_while(send, Failure::is_retryable).await
     }
 
     async fn ask_while<T, F>(
         &self,
         send: impl Fn(Client) -> F,
         may_go_on: impl Fn(&Failure) -> bool,
-        in_doubt_since: &OnceLock<Place>,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let (first, mut reason) = (self.current.load(Relaxed), None);
+        let dates = self.dates.clone().unwrap_or_default();
         for place in (first..self.nodes.len()).chain(0..first) {
             let sent = self.nodes[place].witness.place();
-            let dated = |node| send(Client { in_doubt_since: in_doubt_since.get().copied(), ..node });
+            let dated = |node| send(Client { dates: Some(dates.clone()), ..node });
             let outcome = self.ask_at(place, dated).await;
             if outcome.as_ref().is_err_and(Failure::leaves_doubt) {
-                _ = in_doubt_since.set(sent);
+                _ = dates.in_doubt_since.set(sent);
             }
             match outcome {
                 Err(failure) if may_go_on(&failure) || failure.lacks_route() => {

@@ -30,14 +30,12 @@ pub use tideline_api::{
     BatchRequest, BatchResponse, ClusterBody, CollectionBody, CollectionSettings, KeyBody, KeySettings,
     LoadRequest, LoadResponse, PatchRequest, PatchResponse, Receipt, SearchOptions, Secret,
 };
-use tideline_model::{
-    Answer, AttributeKind, DocId, Document, Error, ErrorCode, Place, Search, Snapshot, Write,
-};
+use tideline_model::{Answer, AttributeKind, DocId, Document, Error, ErrorCode, Search, Snapshot, Write};
 
 pub use crate::failover::{Failover, retry};
 use crate::protocol::Connections;
 pub use crate::protocol::Protocol;
-use crate::request::{InProcess, Request};
+use crate::request::{Dates, Dating, InProcess, Request};
 use crate::witness::Witness;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -68,7 +66,12 @@ impl Failure {
 
     /// Whether the same request may succeed later, or on another node.
     pub fn is_retryable(&self) -> bool {
-        self.code().is_none_or(ErrorCode::is_retryable)
+        self.code().is_none_or(ErrorCode::is_retryable) && !self.is_late()
+    }
+
+    /// Whether it is a change that a later one has overtaken for good.
+    pub fn is_late(&self) -> bool {
+        matches!(self, Failure::Refused(error) if error.late.is_some())
     }
 }
 
@@ -96,7 +99,10 @@ pub struct Client {
     group: Option<String>,
     timeout: Duration,
     witness: Arc<Witness>,
-    in_doubt_since: Option<Place>,
+    /// Without these, each request is a call of its own.
+    dates: Option<Arc<Dates>>,
+    /// See [`Failover::keeping_to`].
+    uid: Option<String>,
     in_process: Option<InProcess>,
 }
 
@@ -113,7 +119,8 @@ impl Client {
             group: None,
             timeout: DEFAULT_TIMEOUT,
             witness: Arc::default(),
-            in_doubt_since: None,
+            dates: None,
+            uid: None,
             in_process: None,
         })
     }
@@ -411,21 +418,41 @@ impl Client {
             Ok(url) => (url, None),
             Err(refusal) => (self.node.clone(), Some(refusal)),
         };
+        let dating = self.dating_of(&method, segments);
         let request =
             self.connections.for_next_request(&self.node).request(method, url).timeout(self.timeout);
         let request =
             self.user.iter().fold(request, |request, user| request.header(USER_HEADER, user.as_bytes()));
         let request =
             self.group.iter().fold(request, |request, group| request.header(GROUP_HEADER, group.as_bytes()));
+        let request =
+            self.uid.iter().fold(request, |request, uid| request.header(CollectionBody::UID_HEADER, uid));
         let builder = self.key.iter().fold(request, |request, key| request.bearer_auth(key.expose()));
-        // Only these rely on an idempotency key, which a drop forgets.
-        let is_keyed = matches!(segments, ["v1", "collections", _, "write" | "load" | "patch"]);
         Request {
             builder,
             refusal,
             witness: self.witness.clone(),
             in_process: self.in_process.clone(),
-            in_doubt_since: self.in_doubt_since.filter(|_| is_keyed),
+            dating,
+        }
+    }
+
+    fn dating_of(&self, method: &Method, segments: &[&str]) -> Dating {
+        let in_doubt_since = self.dates.as_ref().and_then(|it| it.in_doubt_since.get().copied());
+        let for_good = || Dating::ForGood(self.clone().into());
+        match segments {
+            _ if method == Method::GET => Dating::Seen,
+            ["v1", "grants", _] => for_good(),
+            ["v1", "collections", _, route @ ..] => match route {
+                ["write" | "load" | "patch"] => Dating::Renewable(in_doubt_since),
+                []
+                | ["replicas" | "shards" | "split" | "purge" | "idempotency"]
+                | ["holds", _]
+                | ["restore", "step"] => for_good(),
+                ["restore"] if method == Method::PUT => for_good(),
+                _ => Dating::Seen,
+            },
+            _ => Dating::Seen,
         }
     }
 }

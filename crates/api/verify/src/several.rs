@@ -72,7 +72,11 @@ fn admit<'a>(
     let receipt = &answer.receipt;
     receipt.check()?;
     let named = Vec::from_iter(receipt.collections.iter().map(String::as_str).zip(schemas));
-    let search = Schema::validate_search_of_several(&named, receipt.search()?)?;
+    let added_at = |index: usize, name: &str| {
+        let seal = &archives[index].seal;
+        seal.added_at.get(name).copied().unwrap_or(seal.created)
+    };
+    let search = Schema::validate_search_of_several(&named, receipt.search()?, receipt.snapshot, added_at)?;
     if search.has_words() {
         receipt.check_token_rule(schemas[0].token_rule)?;
     }

@@ -32,8 +32,12 @@ impl Node {
         scope: Option<Scope>,
         label: String,
     ) -> Result<()> {
-        let found = any_addressee(&*self.log.read_index().await?, collection.into())?.clone();
+        let name @ Dated(_, sent) = collection.into();
+        let found = any_addressee(&*self.log.read_index().await?, name)?.clone();
         found.require_own()?;
+        // Each placing keeps the collection, so this may be a second copy of one that has been released since.
+        let is_released = found.earlier_holds.contains(&label) && !found.holds.contains_key(&label);
+        sent.require_current(found.kept_at.filter(|_| is_released), false, "the release of this hold")?;
         let command = match found.schema.validate_scope(scope)? {
             Some(scope) if scope.value.bytes() > MAX_SCOPE_BYTES => {
                 return Err(Error::invalid(format!(

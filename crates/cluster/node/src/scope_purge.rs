@@ -1,11 +1,13 @@
 //! Purges a whole scope, by listing the ids of which it has any version and purging those.
 //!
-//! The writes are ordinary purges, so replicas, archives and receipts need know nothing of this.
+//! The writes are ordinary purges, so replicas, archives and receipts need know nothing of this. The log also records
+//! the purge as a whole, before the listing, so that no earlier write can add an id behind it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tideline_model::{
     Author, Change, Dated, DocId, Error, ErrorCode, Result, Scope, ScopeMember, Shared, Snapshot, Version,
     Write,
@@ -13,9 +15,10 @@ use tideline_model::{
 use tideline_replication::{Checked, Conditions, ScopeQuestion};
 use tideline_runtime::{Charge, Purpose};
 use tideline_search::Lifetimes;
-use tideline_state::{ClusterState, Collection, ShardRef};
+use tideline_state::{ClusterState, Collection, Command, ShardRef, TakeBack};
 
 use crate::Node;
+use crate::late::addressee;
 use crate::writes::as_write_error;
 
 /// A larger scope takes several writes. Each has the replicas rewrite their files, so they should be few.
@@ -64,6 +67,8 @@ impl Node {
         found.require_writable()?;
         let scope = self.scope_to_purge(&found, scope).await?;
         require_unheld_scope(&found, &scope)?;
+        let purged_before = self.record_scope_purge(name, &scope).await?;
+        let found = self.log.cluster_state().collection_by_id(found.id)?.clone();
         let listing = self.list_scope(&found, scope, shared).await?;
         match shared {
             None => require_unshared(&listing.shared)?,
@@ -75,7 +80,8 @@ impl Node {
             }
         }
         // A late copy of this request must not destroy a new matter of the same name.
-        sent.require_current(Some(listing.last_upsert.min(found.last_purge())), false, "a purge")?;
+        let last_purge = found.last_purge().max(purged_before);
+        sent.require_current(Some(listing.last_upsert.min(last_purge)), false, "a purge")?;
         let kept = if shared == Some(Shared::Keep) { listing.shared.len() as u64 } else { 0 };
         let mut purged = PurgedScope { snapshot: found.last_write, documents: 0, kept };
         for ids in listing.ids.chunks(IDS_PER_WRITE) {
@@ -95,6 +101,20 @@ impl Node {
             purged.documents += ids.len() as u64;
         }
         Ok(purged)
+    }
+
+    /// Makes the writes into the scope late that are dated before now. Returns when that was last done.
+    async fn record_scope_purge(&self, name: Dated<&str>, scope: &Scope) -> Result<Snapshot> {
+        let before = Mutex::new(None);
+        if self.log.cluster_state().version() >= Version::V8 {
+            self.commit_planned(|cluster_state| {
+                let (collection, seen) = (addressee(cluster_state, name)?, cluster_state.position());
+                *before.lock() = collection.scope_purged_at(&scope.value);
+                Ok(Command::TakeBack(collection.id, TakeBack::Scope { scope: scope.value.clone(), seen }))
+            })
+            .await?;
+        }
+        Ok(before.into_inner().unwrap_or_default())
     }
 
     /// What [`Self::purge_scope`] would erase, and the first ids that also have a version outside the scope.

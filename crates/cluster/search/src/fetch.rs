@@ -117,13 +117,19 @@ pub(crate) fn hit(key: RankKey, document: Option<Box<Document>>) -> Hit {
 async fn highlighted(
     mut hits: Vec<Hit>,
     search: Arc<Search>,
-    rule: TokenRule,
+    rules: Vec<TokenRule>,
     mut reservation: Reservation,
     mut pace: Pacer,
 ) -> Result<Vec<Hit>> {
-    let highlighter = Highlighter::new(&search, rule, search.form.excerpt);
-    pace.spend(highlighter.effort()).await;
-    for hit in &mut hits {
+    let mut highlighters = BTreeMap::new();
+    for (hit, rule) in hits.iter_mut().zip(rules) {
+        let mut effort = 0;
+        let highlighter = highlighters.entry(u32::from(rule)).or_insert_with(|| {
+            let new = Highlighter::new(&search, rule, search.form.excerpt);
+            effort = new.effort();
+            new
+        });
+        pace.spend(effort).await;
         let marks = highlighter.marks_in_steps(text_of(hit), &mut pace).await?;
         reservation.grow(HIGHLIGHT_BYTES * marks.highlights.len())?;
         hit.excerpt = search.form.excerpt.then(|| Excerpt::new(text_of(hit), &marks).into());
@@ -156,7 +162,7 @@ impl Coordinator<'_> {
 
     /// The winners, with what the search includes, apart from passages.
     pub async fn hits(&self, keys: Vec<RankKey>, search: &Arc<Search>) -> Result<Vec<Hit>> {
-        if self.leaves_excerpts_to_shards(search) {
+        if self.leaves_excerpts_to_shards(search) && self.has_one_token_rule() {
             return Box::pin(self.hits_with_excerpts(keys, search)).await;
         }
         let highlights = search.include.highlights || search.form.excerpt;
@@ -175,8 +181,8 @@ impl Coordinator<'_> {
         if !include.highlights {
             return Ok(hits);
         }
-        let rule = self.collection.schema.token_rule;
-        let work = highlighted(hits, search.clone(), rule, reservation, Pacer::within(&self.room));
+        let rules = hits.iter().map(|hit| self.token_rule_of(&hit.key.id)).collect();
+        let work = highlighted(hits, search.clone(), rules, reservation, Pacer::within(&self.room));
         timed(Phase::Highlight, in_turns(&self.searcher.env, work)).await
     }
 

@@ -37,8 +37,20 @@ impl Coordinator<'_> {
         let time_left = RequestContext::current().time_left().unwrap_or(Duration::MAX);
         match timeout(LONGEST_LOG_READ.min(time_left / 2), Box::pin(log.read_index())).await {
             Ok(Ok(now)) if self.turn_to_successors(&now, &failure.shards) => Ok(()),
+            Ok(Ok(now)) => self.require_present(&now, &failure.shards).and(Err(failure)),
             _ => Err(failure),
         }
+    }
+
+    /// Names the drop or the closing, if that is why the `failed` shards have no replica.
+    fn require_present(&self, now: &ClusterState, failed: &[ShardId]) -> Result<()> {
+        let Some(layout) = &self.several else { return now.collection_by_id(self.collection.id).map(drop) };
+        layout.members(failed).iter().try_for_each(|shard| {
+            let Collection { id, name, .. } = &*layout.collections[usize::from(shard.index)];
+            // The next try of a pattern goes on without it.
+            let unfinished = |error: Error| Error { code: ErrorCode::Incomplete, ..error.within(name) };
+            now.collection_by_id(*id).map(drop).map_err(unfinished)
+        })
     }
 
     /// Returns whether the collection of a `failed` shard has a successor `now`.

@@ -305,8 +305,8 @@ impl ClusterState {
             };
             return Err(Error::new(ErrorCode::SnapshotPurged, message));
         }
-        if collection.origin.as_ref().is_some_and(|origin| (origin.created..=origin.through).contains(&asked))
-        {
+        // Before its creation it was empty, whichever history has given the number out.
+        if collection.origin.as_ref().is_some_and(|origin| asked <= origin.through) {
             return Ok(asked);
         }
         if self.given_up.values().any(|&(first, last)| (first..=last).contains(&asked)) {

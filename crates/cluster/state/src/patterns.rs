@@ -18,11 +18,11 @@ pub struct Gone<'a> {
 }
 
 impl Collection {
-    /// The first snapshot that has the attribute. It is 0 for one that came with the collection, or before version 8.
+    /// The first snapshot that has the attribute. One that was added before version 8 counts as having come with the collection.
     pub fn attribute_added_at(&self, name: &str) -> Snapshot {
         let origins = self.origin.iter().chain(self.life.next.iter().map(|next| &next.origin));
         let mut records = origins.map(|it| &it.added_at).chain([&*self.added_at]);
-        records.find_map(|it| it.get(name).copied()).unwrap_or_default()
+        records.find_map(|it| it.get(name).copied()).unwrap_or(self.created())
     }
 
     /// The position that first created it, in whichever cluster that was.

@@ -95,6 +95,14 @@ impl From<u64> for NodeId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CollectionUid(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
+impl std::str::FromStr for CollectionUid {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(digits: &str) -> Result<Self, Self::Err> {
+        u128::from_str_radix(digits, 16).map(|it| Self(it.to_be_bytes()))
+    }
+}
+
 impl fmt::Display for CollectionUid {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:032x}", u128::from_be_bytes(self.0))

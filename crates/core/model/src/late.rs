@@ -54,6 +54,9 @@ pub struct LivesQuery {
     /// The decisions after this snapshot are wanted, if there are `protections`.
     pub since: Snapshot,
     pub protections: Option<Protections>,
+    /// Whether a load may have found these ids' protections in place since then, so that they all count as decided.
+    #[serde(default)]
+    pub is_affirmed: bool,
 }
 
 /// The lives of one id. Each purge ends one.
@@ -67,4 +70,7 @@ pub struct Lives {
     pub has_document: bool,
     /// What the writes after [`LivesQuery::since`] have decided about that version's protections.
     pub decisions: Vec<Decision>,
+    /// The same for the versions that have been replaced since. An upsert could bring one's content back, but no patch can.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_decisions: Vec<Decision>,
 }

@@ -33,7 +33,7 @@ enum Tested {
 }
 
 /// How a write has left one protection of a document.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Decision {
     Is { attribute: String, value: Option<Value> },
     Has { attribute: String, word: String, is_listed: bool },
@@ -109,8 +109,12 @@ impl Protections {
             return whole();
         }
         words.extend(marks);
-        let has =
-            |word: String| Decision::Has { attribute: name.to_owned(), is_listed: lists(value, &word), word };
+        let listed = listed(value);
+        let has = |word: String| Decision::Has {
+            attribute: name.to_owned(),
+            is_listed: listed.contains(&word),
+            word,
+        };
         words.into_iter().map(has).collect()
     }
 
@@ -178,40 +182,64 @@ impl Decision {
         attribute
     }
 
-    /// Whether it still holds if its attribute has this value.
-    pub fn holds_for(&self, new: Option<&Value>) -> bool {
-        match self {
-            Self::Is { value, .. } => value.as_ref() == new,
-            Self::Has { word, is_listed, .. } => lists(new, word) == *is_listed,
-        }
-    }
-
-    /// Whether it still holds after an operation on its attribute.
-    pub fn outlasts(&self, operation: &Operation) -> bool {
-        let before = match self {
-            Self::Is { value, .. } => value.clone(),
-            Self::Has { word, is_listed, .. } => is_listed.then(|| Value::Keywords(vec![word.clone()])),
-        };
-        self.holds_for(Operation::apply_all(before, [operation]).as_ref())
-    }
-
-    /// Whether an operation on its attribute says anything about it.
-    pub fn is_named_by(&self, operation: &Operation) -> bool {
-        match (self, operation) {
-            (Self::Has { word, .. }, Operation::Amend { remove, add }) => {
-                remove.contains(word) || add.contains(word)
+    /// The first that would no longer hold after the change. Those of one attribute must be neighbours. Removing a document
+    /// shows it to nobody, and so undoes none.
+    pub fn first_undone<'a>(decisions: &'a [Self], change: &Change) -> Option<&'a Self> {
+        decisions.chunk_by(|a, b| a.attribute() == b.attribute()).find_map(|decisions| {
+            let name = decisions[0].attribute();
+            match change {
+                Change::Upsert(new) => Self::first_undone_by_value(decisions, new.attributes.get(name)),
+                Change::Patch(patch) => {
+                    let (_, operation) = patch.edit.operations().find(|it| it.0 == name)?;
+                    Self::first_undone_by(decisions, operation)
+                }
+                _ => None,
             }
+        })
+    }
+
+    fn first_undone_by_value<'a>(decisions: &'a [Self], new: Option<&Value>) -> Option<&'a Self> {
+        let listed = listed(new);
+        decisions.iter().find(|decision| match decision {
+            Self::Is { value, .. } => value.as_ref() != new,
+            Self::Has { word, is_listed, .. } => listed.contains(word) != *is_listed,
+        })
+    }
+
+    fn first_undone_by<'a>(decisions: &'a [Self], operation: &Operation) -> Option<&'a Self> {
+        let [removed, added] = match operation {
+            Operation::Set(new) => return Self::first_undone_by_value(decisions, Some(new)),
+            Operation::Unset => return Self::first_undone_by_value(decisions, None),
+            Operation::Amend { remove, add } => [remove, add].map(BTreeSet::from_iter),
+        };
+        decisions.iter().find(|decision| match decision {
+            Self::Is { value, .. } => Operation::apply_all(value.clone(), [operation]) != *value,
+            Self::Has { word, is_listed: true, .. } => removed.contains(word) && !added.contains(word),
+            Self::Has { word, is_listed: false, .. } => added.contains(word),
+        })
+    }
+
+    /// Takes out those that an operation on this attribute says anything about.
+    pub fn extract_named(decisions: &mut Vec<Self>, name: &str, operation: &Operation) -> Vec<Self> {
+        let words: Option<BTreeSet<_>> = match operation {
+            Operation::Amend { remove, add } => Some(remove.iter().chain(add).collect()),
+            _ => None,
+        };
+        let is_named = |decision: &mut Self| match (&*decision, &words) {
+            _ if decision.attribute() != name => false,
+            (Self::Has { word, .. }, Some(words)) => words.contains(word),
             _ => true,
-        }
+        };
+        decisions.extract_if(.., is_named).collect()
     }
 
     pub fn has_value(&self) -> bool {
-        !self.holds_for(None)
+        matches!(self, Self::Is { value: Some(_), .. } | Self::Has { is_listed: true, .. })
     }
 }
 
-fn lists(value: Option<&Value>, word: &String) -> bool {
-    matches!(value, Some(Value::Keywords(words)) if words.contains(word))
+fn listed(value: Option<&Value>) -> BTreeSet<&String> {
+    if let Some(Value::Keywords(words)) = value { words.iter().collect() } else { BTreeSet::new() }
 }
 
 #[cfg(test)]
@@ -265,7 +293,7 @@ mod tests {
     #[test]
     fn a_list_is_protected_only_in_its_marks_and_tested_keywords() {
         let decisions = protections().decisions("tags", Some(&Value::Keywords(words(&["hot", "priv"]))));
-        let undoes = |operation| decisions.iter().any(|it| !it.outlasts(&operation));
+        let undoes = |operation| Decision::first_undone_by(&decisions, &operation).is_some();
         assert!(!undoes(amend(&["hot"], &["cold"])));
         assert!(!undoes(Operation::Set(Value::Keywords(words(&["priv"])))));
         assert!(undoes(amend(&["priv"], &[])) && undoes(amend(&[], &["sealed"])) && undoes(Operation::Unset));

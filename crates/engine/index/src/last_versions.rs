@@ -102,49 +102,68 @@ impl View {
         let Some(fate) = self.fate_by(&changes).filter(|fate| !self.is_erased(fate)) else {
             return Ok(lives);
         };
-        let decisions = match &query.protections {
-            Some(protections) if self.last_change(&fate)? > query.since => {
-                let is_insert = first_version == Some(fate.upserted);
-                self.decisions(id, (&fate, is_insert), query.since, protections, pace).await?
+        let mut lives = Lives { has_version: true, has_document: fate.deleted.is_none(), ..lives };
+        let has_news = query.is_affirmed || self.last_change(&fate)? > query.since;
+        let Some(protections) = query.protections.as_ref().filter(|_| has_news) else { return Ok(lives) };
+
+        let is_kept = |it: &ChangeRef| kind(it) == Kind::Upsert && Some(it.0) > last_purge;
+        let mut versions =
+            Vec::from_iter(changes.into_iter().filter(|it| is_kept(it) && it.0 <= fate.upserted));
+        let mut patches = purge::changes_to(segments, id.as_str(), &[Kind::Patch], query.since)?;
+        patches.retain(|patch| patch.0 <= self.snapshot());
+        versions.sort_unstable();
+        patches.sort_unstable();
+        let mut earlier = BTreeSet::new();
+        for version @ (upserted, ..) in versions.into_iter().rev() {
+            let is_last = upserted == fate.upserted;
+            // An upsert names all protections, but an id's first says nothing about those that it lacks.
+            let is_upserted =
+                |it: &Decision| upserted > query.since && (Some(upserted) != first_version || it.has_value());
+            let is_named = |it: &Decision| is_upserted(it) || is_last && query.is_affirmed;
+            let own = patches.split_off(patches.partition_point(|patch| patch.0 < upserted));
+            let decisions = self.decisions(version, &own, is_named, protections, pace).await?;
+            match is_last {
+                true => lives.decisions.extend(decisions),
+                false => earlier.extend(decisions),
             }
-            _ => Vec::new(),
-        };
-        Ok(Lives { has_version: true, has_document: fate.deleted.is_none(), decisions, ..lives })
+            if upserted <= query.since {
+                break;
+            }
+        }
+        Ok(Lives { earlier_decisions: earlier.into_iter().collect(), ..lives })
     }
 
-    /// The protections of the last version that a write after `since` has named, even if it changed nothing. An
-    /// upsert names them all, but an id's first says nothing about those that it lacks.
+    /// The protections with which a version ended, if they are `is_named` or one of these patches names them, even if it
+    /// changed nothing.
     async fn decisions(
         &self,
-        id: &DocId,
-        (fate, is_insert): (&Fate, bool),
-        since: Snapshot,
+        (_, place, ordinal): ChangeRef,
+        patches: &[ChangeRef],
+        is_named: impl Fn(&Decision) -> bool,
         protections: &Protections,
         pace: &mut Pacer,
-    ) -> Result<Vec<Decision>> {
+    ) -> Result<BTreeSet<Decision>> {
         let segments = self.all_segments();
-        let mut attributes = segments[fate.place as usize].read_attributes(fate.ordinal)?.attributes;
-        self.patches_of(fate.place, fate.ordinal)?.apply(&mut attributes)?;
+        pace.spend(LOOK_UP_EFFORT).await;
+        let mut attributes = segments[place as usize].read_attributes(ordinal)?.attributes;
+        self.patches_of(place, ordinal)?.apply(&mut attributes)?;
         let mut all = Vec::new();
         for name in protections.attributes() {
             pace.spend(JUDGING_EFFORT * attributes.get(name).map_or(0, Value::bytes)).await;
             all.extend(protections.decisions(name, attributes.get(name)));
         }
-        let is_upserted = |it: &Decision| fate.upserted > since && (!is_insert || it.has_value());
-        let (mut named, mut unnamed): (Vec<_>, Vec<_>) = all.into_iter().partition(is_upserted);
-        let patches = purge::changes_to(segments, id.as_str(), &[Kind::Patch], since.max(fate.upserted))?;
-        for (_, place, ordinal) in patches.into_iter().filter(|patch| patch.0 <= self.snapshot()) {
+        let (mut named, mut unnamed): (Vec<_>, Vec<_>) = all.into_iter().partition(is_named);
+        for &(_, place, ordinal) in patches {
             if unnamed.is_empty() {
                 break;
             }
             let (edit, _) = segments[place as usize].row_reader().patch(ordinal)?;
-            pace.spend(LOOK_UP_EFFORT + edit.bytes()).await;
+            pace.spend(LOOK_UP_EFFORT + edit.bytes() + unnamed.len()).await;
             for (name, operation) in edit.operations() {
-                named
-                    .extend(unnamed.extract_if(.., |it| it.attribute() == name && it.is_named_by(operation)));
+                named.extend(Decision::extract_named(&mut unnamed, name, operation));
             }
         }
-        Ok(named)
+        Ok(named.into_iter().collect())
     }
 
     /// A version as it was upserted, and what its patches have done.

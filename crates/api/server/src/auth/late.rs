@@ -11,9 +11,10 @@ use axum::middleware::Next;
 use axum::response::Response;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tideline_api::{ErrorBody, LATE_HEADER};
-use tideline_model::{Error, Sent, Snapshot};
+use tideline_api::{CollectionBody, ErrorBody, LATE_HEADER};
+use tideline_model::{Error, ErrorCode, Result, Sent, Snapshot};
 
+use super::refuse;
 use crate::App;
 use crate::reply::json;
 
@@ -26,8 +27,23 @@ pub struct StatedPosition(pub Snapshot);
 pub fn run_unless_late(app: &Arc<App>, mut request: Request, next: Next) -> BoxFuture<'static, Response> {
     let sent = request.extensions().get().map_or(Sent::Undated, |&StatedPosition(it)| Sent::After(it));
     request.extensions_mut().insert(sent);
+    if let Err(error) = require_undropped(app, &request) {
+        return refuse(request, error).boxed();
+    }
     let app = app.clone();
     next.run(request).map(move |response| with_advice(&app, response)).boxed()
+}
+
+/// The batches of one upload have ever newer dates, so they name their collection by its uid. This node has reached the
+/// request's date, and any later drop makes the request late.
+fn require_undropped(app: &App, request: &Request) -> Result<()> {
+    let Some(uid) = request.headers().get(CollectionBody::UID_HEADER) else { return Ok(()) };
+    let uid = uid.to_str().ok().and_then(|it| it.parse().ok());
+    let uid = uid.ok_or_else(|| Error::invalid("Tideline-Uid: must be a collection's `uid`"))?;
+    match app.node.log.cluster_state().has_dropped(uid) {
+        true => Err(Error::new(ErrorCode::Conflict, "the collection that this is for has been dropped")),
+        false => Ok(()),
+    }
 }
 
 fn with_advice(app: &App, mut response: Response) -> Response {

@@ -116,8 +116,9 @@ pub async fn authorize(
     if permission == Permission::Nothing {
         return run_at_place(&app, request, next).await;
     }
-    // Requests for the cluster's status aren't logged, so that an operator can always see it.
-    let audit = app.audit.as_ref().filter(|_| permission != Permission::Overview);
+    // Requests for the cluster's status aren't logged, so that an operator can always see it. The position is in every answer.
+    let is_logged = permission != Permission::Overview && route.as_str() != "/v1/position";
+    let audit = app.audit.as_ref().filter(|_| is_logged);
     let caller = match identify(&app, route.as_str(), &mut request).await {
         Ok(caller) => caller,
         Err(rejection) => {

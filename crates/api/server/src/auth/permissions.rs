@@ -40,9 +40,8 @@ pub fn is_repair(method: &str, route: &str) -> bool {
 pub fn required_permission(method: &str, route: &str) -> Permission {
     match (method, route) {
         ("GET", "/livez" | "/readyz" | "/openapi.json" | "/v1/sign-in") => Permission::Nothing,
-        ("GET", "/v1/whoami" | "/v1/collections") | ("DELETE", "/v1/searches/{request_id}") => {
-            Permission::AnyKey
-        }
+        ("GET", "/v1/whoami" | "/v1/position" | "/v1/collections")
+        | ("DELETE", "/v1/searches/{request_id}") => Permission::AnyKey,
         ("GET", "/v1/signers" | "/v1/backup/dropped")
         | ("POST", "/v1/rerun" | "/v1/search" | "/v1/backup/renew") => Permission::AnyKey,
         ("GET", "/v1/cluster" | "/v1/cluster/replicas" | "/v1/cluster/usage" | "/metrics") => {

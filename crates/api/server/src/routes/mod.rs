@@ -19,6 +19,7 @@ mod keys;
 mod known_histories;
 mod load;
 mod objections;
+mod position;
 mod production;
 mod receipts;
 mod report;
@@ -154,6 +155,7 @@ fn routes_of_archives() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(access_copies::take_access))
         .routes(routes!(access_copies::from_version_7::restore_access))
         .routes(routes!(idempotency::read, idempotency::restore))
+        .routes(routes!(position::read))
 }
 
 /// What a node needs of its own routes to close or open a collection.

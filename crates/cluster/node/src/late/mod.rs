@@ -1,6 +1,6 @@
 //! Keeps a write from undoing what was done after it was sent.
 //!
-//! A dated write is refused if its collection's name has since been dropped, one of its ids purged, or a protection
+//! A dated write is refused if its collection's name has since been dropped, one of its ids or scopes purged, or a protection
 //! decided that it would change. An undated one can be of any age, so it is refused if it would bring a purged id back,
 //! or would destroy something under a name or an id that has had an earlier life.
 //!
@@ -13,18 +13,18 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tideline_model::{
-    Change, Dated, Decision, DocId, Document, Error, Grant, Late, Lives, LivesQuery, Protections, Reach,
-    Result, Sent, Snapshot, Version, Write,
+    Change, CollectionId, Dated, Decision, DocId, Document, Error, Grant, Late, Lives, LivesQuery,
+    Protections, Reach, Result, Sent, Snapshot, Value, Version, Write,
 };
-use tideline_replication::{Checked, Guard, Replication};
+use tideline_replication::{Checked, Guard};
 use tideline_runtime::Env;
 use tideline_search::Searcher;
-use tideline_state::{AttributeBits, ClusterState, Collection, Concern, IdHashes, KeysAndGrants};
+use tideline_state::{
+    AttributeBits, ClusterState, Collection, Command, Concern, IdHashes, KeysAndGrants, TakeBack,
+};
 
 use crate::Node;
 use crate::writes::as_write_error;
-
-mod from_version_6;
 
 /// Patches that may set a protection say so in the log, as if they also named an attribute of this name, and one that
 /// has it before each of theirs. So ordinary tags send no commit back.
@@ -44,13 +44,12 @@ type ByCollection = BTreeMap<Arc<str>, Arc<Protections>>;
 struct LateGuard {
     env: Env,
     searcher: Arc<Searcher>,
-    replication: Arc<Replication>,
     known: Arc<KnownProtections>,
     name: String,
     sent: Sent,
     /// Whether the client's own condition covers the protections.
     is_conditional: bool,
-    outline: OnceLock<Outline>,
+    outline: OnceLock<Arc<Outline>>,
     passed: Mutex<Option<Passed>>,
 }
 
@@ -58,6 +57,8 @@ struct LateGuard {
 struct Outline {
     /// An upsert keeps only the attributes that can protect.
     changes: Vec<Change>,
+    /// The scopes that it upserts into, if it is dated.
+    scopes: BTreeSet<Value>,
     /// They are there if the write is to be checked against them.
     protections: Option<Arc<Protections>>,
     /// The attributes in which it may lift one. `None` stands for all.
@@ -141,11 +142,29 @@ impl KnownProtections {
 }
 
 impl Node {
+    /// Makes late every earlier write that would change a protection of these documents, which a load has found as it
+    /// wants them at the snapshot `planned_at`. Returns whether it is certain that they still are.
+    pub async fn affirm(&self, id: CollectionId, ids: Vec<DocId>, planned_at: Snapshot) -> Result<bool> {
+        let ids = self.env.compute(ids.len() as u64, move || IdHashes::of_all(ids.iter())).await;
+        self.commit(Command::TakeBack(id, TakeBack::Affirm(ids.clone()))).await?;
+        let state = self.log.cluster_state();
+        let now = state.collection_by_id(id)?.clone();
+        let is_spared = move || {
+            now.last_write <= planned_at || state.has_spared(&now, &ids, Concern::Everything, planned_at)
+        };
+        Ok(self.env.compute(0, is_spared).await)
+    }
+
+    /// The attributes that can protect a document, if the cluster can record that they have been affirmed.
+    pub fn affirmable(&self, state: &ClusterState, collection: &Collection) -> Vec<String> {
+        let protections = self.protections.of(state, collection);
+        protections.attributes().filter(|_| state.version() >= Version::V8).cloned().collect()
+    }
+
     pub(crate) fn guard(&self, Dated(name, sent): Dated<&str>, is_conditional: bool) -> Arc<dyn Guard> {
         Arc::new(LateGuard {
             env: self.env.clone(),
             searcher: self.searcher.clone(),
-            replication: self.replication.clone(),
             known: self.protections.clone(),
             name: name.to_owned(),
             sent,
@@ -173,7 +192,10 @@ impl Guard for LateGuard {
         let changes = write.changes.iter().filter(|_| self.sent != Sent::Now);
         let changes = changes.map(|change| outline_of(change, protections.as_deref())).collect();
         let lifts = (!has_upserts).then_some(lifts);
-        _ = self.outline.set(Outline { changes, protections, lifts, may_be_for_namesake });
+        let scope = collection.schema.scoped_by().filter(|_| self.date().is_some());
+        let scope_of = |change: &'_ Change| change.document()?.attributes.get(scope?.0).cloned();
+        let scopes = write.changes.iter().filter_map(scope_of).collect();
+        _ = self.outline.set(Outline { changes, scopes, protections, lifts, may_be_for_namesake }.into());
 
         let flags = flags_of(Some(&sets));
         AttributeBits::of(flags.iter().map(String::as_str).chain(flags.first().map(|_| PROTECTS)))
@@ -187,6 +209,10 @@ impl Guard for LateGuard {
             Sent::Undated => Snapshot(0),
         };
         let outline = self.outline.get().expect("a write is studied first");
+        let collection = state.collection(&self.name)?;
+        if outline.scopes.iter().any(|scope| self.sent.is_before(collection.scope_purged_at(scope))) {
+            return Err(Late::Changed.refusal("the purge of its scope"));
+        }
         let passed = *self.passed.lock();
         let mut repeats_purge = passed.is_some_and(|it| it.repeats_purge);
         let rivals = match passed {
@@ -195,8 +221,16 @@ impl Guard for LateGuard {
             None if outline.protections.is_some() => Some(outline.lifts.clone()),
             None => outline.rivals(false).map(Some),
         };
-        if !self.is_spared(state.clone(), ids, passed.map_or(since, |it| it.at), rivals).await? {
-            repeats_purge = Box::pin(self.ask_shards(&state, outline, since)).await?;
+        let unseen = passed.map_or(since, |it| it.at);
+        let is_affirmed = |since| {
+            outline.protections.is_some()
+                && self.date().is_some()
+                && state.may_have_affirmed(collection, ids, since)
+        };
+        if is_affirmed(unseen) || !self.is_spared(state.clone(), ids, unseen, rivals).await? {
+            let protections = outline.protections.as_deref().cloned();
+            let query = LivesQuery { since, protections, is_affirmed: is_affirmed(since) };
+            repeats_purge = Box::pin(self.ask_shards(&state, outline, query)).await?;
         }
         *self.passed.lock() = Some(Passed { at: state.position(), repeats_purge });
         Ok(outline
@@ -231,45 +265,49 @@ impl LateGuard {
     }
 
     /// Fails if the write is late. Returns [`Passed::repeats_purge`].
-    async fn ask_shards(&self, state: &ClusterState, outline: &Outline, since: Snapshot) -> Result<bool> {
+    async fn ask_shards(
+        &self,
+        state: &ClusterState,
+        outline: &Arc<Outline>,
+        query: LivesQuery,
+    ) -> Result<bool> {
         let mut repeats_purge = false;
-        for changes in outline.changes.chunks(IDS_AT_ONCE) {
+        for (start, changes) in (0..).step_by(IDS_AT_ONCE).zip(outline.changes.chunks(IDS_AT_ONCE)) {
             let ids = Vec::from_iter(changes.iter().map(Change::id).cloned());
-            let lives = self.lives(state, &ids, since, outline).await.map_err(as_write_error)?;
-            for (change, lives) in changes.iter().zip(lives) {
-                repeats_purge |= self.judge(change, &lives, outline.may_be_for_namesake)?;
-            }
+            let lives =
+                self.searcher.lives(state, &self.name, &ids, query.clone()).await.map_err(as_write_error)?;
+            let has_decisions = lives.iter().any(|it| it.decisions.len() + it.earlier_decisions.len() > 0);
+            let (outline, name, sent) = (outline.clone(), self.name.clone(), self.sent);
+            let judge = move || {
+                let mut changes = outline.changes[start..].iter().zip(&lives);
+                changes.try_fold(false, |any, (it, lives)| {
+                    Ok::<_, Error>(any | outline.judge(Dated(&name, sent), it, lives)?)
+                })
+            };
+            // A decision is compared with a list that may be long.
+            repeats_purge |=
+                if has_decisions { self.env.compute(changes.len() as u64, judge).await } else { judge() }?;
         }
         Ok(repeats_purge)
     }
+}
 
-    async fn lives(
-        &self,
-        state: &ClusterState,
-        ids: &[DocId],
-        since: Snapshot,
-        outline: &Outline,
-    ) -> Result<Vec<Lives>> {
-        if state.version() < Version::V7 {
-            return from_version_6::lives(self, state, ids, since).await;
-        }
-        let query = LivesQuery { since, protections: outline.protections.as_deref().cloned() };
-        self.searcher.lives(state, &self.name, ids, query).await
-    }
-
+impl Outline {
     /// Fails if the change is late. Returns whether it repeats a purge, and finds nothing to remove.
-    fn judge(&self, change: &Change, lives: &Lives, may_be_for_namesake: bool) -> Result<bool> {
+    fn judge(&self, Dated(name, sent): Dated<&str>, change: &Change, lives: &Lives) -> Result<bool> {
         let id = change.id().as_str();
         let (destroys, brings_content) = match change {
             Change::Patch(_) => (false, true),
             Change::Purge(_) => (lives.has_version, false),
             _ => (lives.has_document, change.document().is_some()),
         };
-        let undone = lives.decisions.iter().find(|decision| !keeps(change, decision));
-        if may_be_for_namesake && (destroys || undone.is_some()) {
-            return Err(dropped(&self.name));
+        let earlier =
+            || change.document().and_then(|_| Decision::first_undone(&lives.earlier_decisions, change));
+        let undone = Decision::first_undone(&lives.decisions, change).or_else(earlier);
+        if self.may_be_for_namesake && (destroys || undone.is_some()) {
+            return Err(dropped(name));
         }
-        let unpurged = self.sent.require_current(lives.last_purge, lives.has_earlier, "a purge");
+        let unpurged = sent.require_current(lives.last_purge, lives.has_earlier, "a purge");
         if unpurged.is_err() && (destroys || brings_content) {
             return Err(Late::Changed.refusal(&format!("the purge of {id:?}")));
         }
@@ -278,9 +316,7 @@ impl LateGuard {
             None => Ok(unpurged.is_err()),
         }
     }
-}
 
-impl Outline {
     /// If a passed check can be outdated by more than a purge: by any upsert, and by the patches with these flags.
     fn rivals(&self, repeats_purge: bool) -> Option<BTreeSet<String>> {
         match self.protections {
@@ -301,15 +337,4 @@ fn outline_of(change: &Change, protections: Option<&Protections>) -> Change {
     let names = protections.into_iter().flat_map(Protections::attributes);
     let attributes = names.filter_map(|name| Some((name.clone(), attributes.get(name)?.clone()))).collect();
     Change::Upsert(Document { id: id.clone(), attributes, ..Document::default() })
-}
-
-/// Whether the decision still holds after the change. Removing a document shows it to nobody.
-fn keeps(change: &Change, decision: &Decision) -> bool {
-    match change {
-        Change::Upsert(new) => decision.holds_for(new.attributes.get(decision.attribute())),
-        Change::Patch(patch) => {
-            patch.edit.operations().all(|(name, it)| name != decision.attribute() || decision.outlasts(it))
-        }
-        _ => true,
-    }
 }

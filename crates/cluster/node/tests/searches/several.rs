@@ -60,6 +60,7 @@ impl Firm {
             &cluster_state,
             cluster_state.collections_beginning("").cloned().collect(),
             search.snapshot,
+            Snapshot(0),
         )?;
         let search = several.validate(search)?;
         let answer = node.searcher.search_several(&several, search.clone(), Options::default(), None).await?;
@@ -191,8 +192,13 @@ async fn a_document_that_is_hidden_on_the_way_to_the_coordinator_refuses_only_la
     };
     let choose = async |snapshot| {
         let cluster_state = node.log.read_index().await.unwrap();
-        Several::new(&cluster_state, cluster_state.collections_beginning("mail").cloned().collect(), snapshot)
-            .unwrap()
+        Several::new(
+            &cluster_state,
+            cluster_state.collections_beginning("mail").cloned().collect(),
+            snapshot,
+            Snapshot(0),
+        )
+        .unwrap()
     };
     let shown = write([("open".to_owned(), Value::Keyword("yes".into()))].into()).await;
     let before = choose(None).await;
@@ -282,7 +288,7 @@ async fn a_tally_that_fails_names_the_collection_of_its_own_shard() {
     write("mail-8", Change::Purge("a".into())).await.unwrap();
     let cluster_state = node.log.read_index().await.unwrap();
     let all = cluster_state.collections_beginning("mail").cloned().collect();
-    let several = Several::new(&cluster_state, all, Some(before)).unwrap();
+    let several = Several::new(&cluster_state, all, Some(before), Snapshot(0)).unwrap();
     let filter = Some(Filter::related("family", Filter::Exists("family".into())));
     let search = several.validate(Search { snapshot: Some(before), filter, ..listing() }).unwrap();
     let error = node.searcher.search_several(&several, search, Options::default(), None).await.unwrap_err();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tideline_model::{
     Answer, CollectionId, Digest, DocId, Error, ErrorCode, Filter, Qualifier, Result, Schema, Search,
-    ShardId, Snapshot,
+    ShardId, Snapshot, TokenRule, Version,
 };
 use tideline_protocol::Task;
 use tideline_state::{ClusterState, Collection};
@@ -38,11 +38,13 @@ pub struct Several {
 pub(crate) struct SeveralIds(Vec<CollectionId>, Snapshot, bool);
 
 impl Several {
-    /// Without a snapshot, it chooses one that has every write of `cluster_state`. A refusal names its collection.
+    /// Without a snapshot, it chooses one that has every write of `cluster_state`, and is not before `floor`. A refusal names
+    /// its collection.
     pub fn new(
         cluster_state: &ClusterState,
         collections: Arc<[Arc<Collection>]>,
         asked: Option<Snapshot>,
+        floor: Snapshot,
     ) -> Result<Self> {
         let check = |asked| {
             let check = |it: &Arc<Collection>| {
@@ -53,15 +55,20 @@ impl Several {
         check(asked)?;
         let position = cluster_state.position();
         let newest = collections.iter().map(|it| it.last_write).max().expect("there is a collection");
-        // One collection's last write may have a number that another has lost, or that a follower has yet to reach.
+        let least = newest.max(floor);
+        // It may be a number that some collection has lost, or that a follower has yet to reach.
         let is_known =
-            || collections.iter().all(|it| it.vague_through() < Some(newest)) && check(Some(newest)).is_ok();
+            || collections.iter().all(|it| it.vague_through() < Some(least)) && check(Some(least)).is_ok();
         let snapshot = match asked {
             Some(asked) => asked,
-            None if is_known() => newest,
+            None if is_known() => least,
             None => {
-                let reached =
-                    collections.iter().map(|it| it.followed_through()).min().flatten().unwrap_or(position);
+                let slowest =
+                    collections.iter().min_by_key(|it| it.followed_through()).expect("there is a collection");
+                let reached = slowest.followed_through().unwrap_or(position);
+                if reached < least {
+                    return Err(lagging(&slowest.name, reached));
+                }
                 check(Some(reached)).map(|()| reached)?
             }
         };
@@ -71,7 +78,8 @@ impl Several {
     /// See [`Schema::validate_search_of_several`].
     pub fn validate(&self, search: Search) -> Result<Search> {
         let schemas = Vec::from_iter(self.collections.iter().map(|it| (&*it.name, &*it.schema)));
-        Schema::validate_search_of_several(&schemas, search)
+        let added_at = |index: usize, name: &str| self.collections[index].attribute_added_at(name);
+        Schema::validate_search_of_several(&schemas, search, self.snapshot, added_at)
     }
 
     pub(crate) fn ids(&self) -> SeveralIds {
@@ -101,6 +109,19 @@ impl Several {
     }
 }
 
+/// To answer at the follower's snapshot would go back behind what this site has served of the others.
+fn lagging(follower: &str, reached: Snapshot) -> Error {
+    let message = format!(
+        "this site has {follower} only up to snapshot {reached}, and later changes of other collections. Wait for the rest of \
+         that backup, or name the collections and that snapshot"
+    );
+    Error::new(ErrorCode::ShardRejoining, message)
+}
+
+fn have_one_token_rule(collections: &[Arc<Collection>]) -> bool {
+    collections.iter().all(|it| it.schema.token_rule == collections[0].schema.token_rule)
+}
+
 impl Searcher {
     /// Like [`Self::search`] and [`Self::salvage`], for a search that `several` has validated. The ids of its hits are
     /// [joined](DocId::joined). The cluster state of `several` must have come from a read of the log.
@@ -111,7 +132,9 @@ impl Searcher {
         options: Options,
         salvage: Option<&Salvage>,
     ) -> Result<Answer> {
-        self.log.require_version(tideline_model::Version::V7, "a search of several collections").await?;
+        if search.has_words() && !have_one_token_rule(&several.collections) {
+            self.log.require_version(Version::V8, "a search for words under several token rules").await?;
+        }
         self.run(Searched::Several(several), search, options, salvage).await
     }
 
@@ -161,6 +184,16 @@ impl Searcher {
 impl Coordinator<'_> {
     fn layout(&self) -> &Layout {
         self.several.as_deref().expect("the search is of several collections")
+    }
+
+    /// That of the collection which has this id.
+    pub fn token_rule_of(&self, id: &DocId) -> TokenRule {
+        let own = self.several.as_ref().map(|layout| &layout.collections[layout.split(id).0]);
+        own.unwrap_or(&self.collection).schema.token_rule
+    }
+
+    pub fn has_one_token_rule(&self) -> bool {
+        self.several.as_ref().is_none_or(|layout| have_one_token_rule(&layout.collections))
     }
 
     pub fn lay_out(&mut self, layout: Layout) {

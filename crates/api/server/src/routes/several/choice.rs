@@ -1,4 +1,7 @@
 //! Finds the collections that a search names, and checks that its caller may search each.
+//!
+//! A pattern, or `open_only`, stands for the collections of now. So it is refused at a snapshot at which it stood for others,
+//! and a fresh search gets none of those. A collection that was created later is no such change, since it was empty.
 
 use std::sync::Arc;
 
@@ -17,6 +20,14 @@ pub(super) struct Choice {
     pub caller: Grantee,
 }
 
+/// The first snapshot at which the request stood for the collections of now.
+#[derive(Default)]
+struct Floor {
+    snapshot: Snapshot,
+    /// The collection that has changed, and how.
+    cause: (String, &'static str),
+}
+
 impl Choice {
     pub fn new(
         caller: &Caller,
@@ -25,9 +36,20 @@ impl Choice {
         is_open_only: bool,
         snapshot: Option<Snapshot>,
     ) -> Result<Self> {
-        let mut collections = Vec::new();
+        let (mut collections, mut floor) = (Vec::new(), Floor::default());
         for &wanted in wanted {
-            add_fitting(&mut collections, caller, cluster_state, wanted, snapshot)?;
+            let found = fitting(caller, cluster_state, wanted)?;
+            if let Wanted::Beginning(beginning) = wanted {
+                floor.raise_for_pattern(caller, cluster_state, beginning, &found);
+                floor.admit(snapshot)?;
+                let absent = format!("no collection that you may search fits {beginning}*");
+                found.first().ok_or_else(|| Error::new(ErrorCode::NotFound, absent))?;
+            }
+            collections.extend(found);
+        }
+        if is_open_only {
+            collections.iter().for_each(|it| floor.raise_for_stage(it));
+            floor.admit(snapshot)?;
         }
         if wanted.len() > 1 {
             collections.sort_by(|a, b| a.name.cmp(&b.name));
@@ -42,37 +64,94 @@ impl Choice {
             .map(|it| it.name.to_string())
             .collect();
         let caller = under_one_filter(caller, &collections)?;
-        let several = Several::new(cluster_state, collections.into_iter().cloned().collect(), snapshot)?;
+        let several = Several::new(
+            cluster_state,
+            collections.into_iter().cloned().collect(),
+            snapshot,
+            floor.snapshot,
+        )?;
         Ok(Self { several, left_out, caller })
     }
 }
 
-fn add_fitting<'a>(
-    found: &mut Vec<&'a Arc<Collection>>,
+fn fitting<'a>(
     caller: &Caller,
     cluster_state: &'a ClusterState,
     wanted: Wanted,
-    snapshot: Option<Snapshot>,
-) -> Result<()> {
-    let beginning = match wanted {
-        Wanted::Beginning(beginning) => beginning,
+) -> Result<Vec<&'a Arc<Collection>>> {
+    match wanted {
+        Wanted::Beginning(beginning) => {
+            Ok(cluster_state.collections_beginning(beginning).filter(|it| caller.names(&it.name)).collect())
+        }
         Wanted::Named(name) => {
             caller.for_collection(name).map_err(|error| error.within(name))?;
-            return cluster_state.any_collection(name).map(|it| found.push(it));
+            cluster_state.any_collection(name).map(|it| vec![it])
         }
-    };
-    // Otherwise the same request would have another answer at its snapshot after the drop than before it.
-    let dropped = snapshot.into_iter().flat_map(|snapshot| cluster_state.dropped_since(beginning, snapshot));
-    if let Some(name) = dropped.into_iter().find(|name| caller.names(name)) {
-        let message =
-            format!("{name} has been dropped since that snapshot; name the collections that are left");
-        return Err(Error::new(ErrorCode::SnapshotPurged, message));
     }
-    let before = found.len();
-    found.extend(cluster_state.collections_beginning(beginning).filter(|it| caller.names(&it.name)));
-    let absent =
-        || Error::new(ErrorCode::NotFound, format!("no collection that you may search fits {beginning}*"));
-    (found.len() > before).then_some(()).ok_or_else(absent)
+}
+
+impl Floor {
+    fn raise(&mut self, snapshot: Option<Snapshot>, name: &str, change: &'static str) {
+        if let Some(snapshot) = snapshot.filter(|&it| it > self.snapshot) {
+            *self = Self { snapshot, cause: (name.to_owned(), change) };
+        }
+    }
+
+    /// A name that has been dropped and used again needs nothing, since its collection refuses the lost snapshots itself.
+    fn raise_for_pattern(
+        &mut self,
+        caller: &Caller,
+        cluster_state: &ClusterState,
+        beginning: &str,
+        found: &[&Arc<Collection>],
+    ) {
+        for collection in found {
+            if !self.raise_for_follower(collection) {
+                self.raise(cluster_state.arrival_of(collection), &collection.name, "has been restored");
+            }
+        }
+        let follows = found.iter().any(|it| it.life.follows.is_some());
+        let known = found.iter().filter_map(|it| first_sites_change(it)).max();
+        for gone in cluster_state.gone_beginning(beginning).filter(|it| caller.names(it.name)) {
+            let dropped_at = match gone.followed_through {
+                _ if !follows => Some(gone.dropped_at),
+                // No backup of the others is from after the drop, which may then be later than any of their snapshots.
+                Some(through) if known.is_some_and(|it| it <= through) => Some(Snapshot(u64::MAX)),
+                through => through.map(|it| Snapshot(it.0 + 1)),
+            };
+            self.raise(dropped_at, gone.name, "has been dropped");
+        }
+    }
+
+    fn raise_for_stage(&mut self, collection: &Collection) {
+        if !self.raise_for_follower(collection) {
+            self.raise(Some(collection.life.changed_at), &collection.name, "has been closed or opened");
+        }
+    }
+
+    /// Returns whether it is one. Its snapshots are its first site's, and so this site's own positions say nothing.
+    fn raise_for_follower(&mut self, collection: &Collection) -> bool {
+        let change = "follows a site that has dropped, restored, closed or opened some collection";
+        self.raise(first_sites_change(collection), &collection.name, change);
+        collection.life.follows.is_some()
+    }
+
+    fn admit(&self, asked: Option<Snapshot>) -> Result<()> {
+        let (name, change) = &self.cause;
+        match asked {
+            Some(asked) if asked < self.snapshot => Err(Error::new(
+                ErrorCode::SnapshotPurged,
+                format!(
+                    "{name} {change} since that snapshot; name the collections that it had, without `open_only`"
+                ),
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn first_sites_change(collection: &Collection) -> Option<Snapshot> {
+    collection.life.follows.as_ref().and(collection.origin.as_ref()?.names_changed_at)
 }
 
 /// Chooses a grant for each collection as a search of it alone would. A person may have another for each, as long as

@@ -174,9 +174,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         return print_summary(&arguments, &totals);
     }
 
-    let remote = Arc::new(plan.carry_out(&arguments).await?);
+    let remote = plan.carry_out(&arguments).await?;
     let collection = remote.describe().await?;
-    let job = Job::new(collection.uid, arguments.input_digest(&survey)?);
+    let remote = Arc::new(Remote { nodes: remote.nodes.keeping_to(collection.uid.as_deref()), ..remote });
+    let job = Job::new(collection.uid.clone(), arguments.input_digest(&survey)?);
     let history = History::open(remote.clone(), collection.snapshot).await;
     let mut progress = Progress::open(arguments.progress_path(), job, history.as_ref()).await?;
     if let Some(mail) = mail.filter(|_| !progress.is_resumed && !arguments.expects_known_mail()) {
@@ -196,6 +197,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     outcome.inspect_err(|_| {
         eprintln!("{} records are in. The same command goes on from there.", progress.offset())
     })?;
+    // A gateway may have dropped the header by which each batch names its collection.
+    let is_same = remote.describe().await?.uid == collection.uid;
+    anyhow::ensure!(is_same, "{} has been dropped and made again during the import", remote.name);
     print_summary(&arguments, &totals)?;
     progress.finish()?;
     totals.check_success()
