@@ -396,6 +396,9 @@ impl LogTail {
             if cluster_state.version() >= tideline_model::Version::V7 {
                 self.router.detours().allow();
             }
+            if cluster_state.version() >= tideline_model::Version::V8 {
+                self.router.detours().allow_large_pings();
+            }
         }
         recent.lineage = Some(lineage);
         recent.grown_at = Some(Instant::now());

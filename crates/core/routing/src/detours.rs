@@ -3,6 +3,9 @@
 //! A link that is in use is checked every few seconds, and as soon as a call on it is slow or fails. If a ping gets
 //! through a third node before one gets through directly, all traffic to that peer takes that *detour*, until a
 //! direct ping works again. A wrong verdict costs only time, since any message may be late or repeated.
+//!
+//! A wrong MTU loses only large packets. So a link whose calls fail or stay slow must also pass a large ping, and so
+//! must one that has a detour.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -17,7 +20,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tideline_model::NodeId;
-use tideline_transport::{Handler, Network, NoReply, Service, decode};
+use tideline_transport::{Handler, Network, NoReply, Service, decode, encode};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,12 +31,17 @@ use crate::tunnel::{Message, PIECE_BYTES, Tunnel};
 /// A call waits this long before its link is checked, and a direct ping this long before relays are tried too.
 const PATIENCE: Duration = Duration::from_millis(250);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
+/// It fills even a jumbo frame.
+const LARGE_PING_BYTES: usize = 10_000;
+/// A large ping shares its connection with writes, so it gets longer before relays are tried too.
+const LARGE_PING_PATIENCE: Duration = Duration::from_secs(1);
 /// How many relays one check tries. The next one draws others.
 const RELAYS_TRIED: usize = 3;
 
 pub struct Detours {
     tunnel: Tunnel,
     is_allowed: AtomicBool,
+    has_large_pings: AtomicBool,
     pub(crate) nodes: Mutex<Vec<NodeId>>,
     /// The nodes that are not chosen as relays, because nothing has been heard of them lately.
     pub(crate) silent: Mutex<BTreeSet<NodeId>>,
@@ -42,13 +50,18 @@ pub struct Detours {
 
 impl Detours {
     pub(crate) fn new(relay: Arc<Relay>) -> Self {
-        let (is_allowed, nodes, silent, links) = Default::default();
-        Self { tunnel: Tunnel::new(relay), is_allowed, nodes, silent, links }
+        let (is_allowed, has_large_pings, nodes, silent, links) = Default::default();
+        Self { tunnel: Tunnel::new(relay), is_allowed, has_large_pings, nodes, silent, links }
     }
 
     /// Until this is called everything goes direct, because nodes below cluster version 7 lack [`Service::Detour`].
     pub fn allow(&self) {
         self.is_allowed.store(true, Relaxed);
+    }
+
+    /// Nodes below cluster version 8 answer no large ping.
+    pub fn allow_large_pings(&self) {
+        self.has_large_pings.store(true, Relaxed);
     }
 
     /// A network that takes these detours. It must be made on the node's runtime.
@@ -90,6 +103,7 @@ impl Detours {
                 self.tunnel.relay.handle(from, call).await
             }
             Message::Piece(piece) => self.tunnel.receive(handler, piece).await,
+            Message::LargePing(padding) => Some(padding),
             Message::Frames { from, via, frames } => {
                 // The replies probably need the same way back, and should not wait for a check.
                 if let Some(link) = self.link(from)
@@ -140,7 +154,7 @@ impl Detours {
                 Either::Left((Ok(reply), _)) => Ok(reply),
                 Either::Left((Err(failure), search)) => {
                     drop(search);
-                    match self.check(to, &link, Instant::now()).await {
+                    match self.check_closely(to, &link, Instant::now()).await {
                         route if is_other(route, relay) => {
                             call_by(route.relay()).await.or(Err(NoReply::Lost))
                         }
@@ -187,7 +201,10 @@ impl Detours {
         let (mut since, mut pause) = (began, PATIENCE);
         loop {
             sleep(pause).await;
-            let route = self.check(to, link, since).await;
+            let route = match pause == PATIENCE {
+                true => self.check(to, link, since).await,
+                false => self.check_closely(to, link, since).await,
+            };
             if is_other(route, taken) {
                 return route.relay();
             }
@@ -213,9 +230,26 @@ impl Detours {
             return route;
         }
         let last_relay = link.state.lock().route.relay();
-        let route = self.find_route(to, last_relay).await;
+        let is_large = last_relay.is_some() && self.has_large_pings.load(Relaxed);
+        let route = self.find_route(to, last_relay, is_large).await;
         self.learn(to, link, route);
         route
+    }
+
+    /// Like [`Self::check`], but a link that passes small packets is also tried with large ones.
+    async fn check_closely(&self, to: NodeId, link: &Link, since: Instant) -> Route {
+        let route = self.check(to, link, since).await;
+        if route != Route::Direct || !self.has_large_pings.load(Relaxed) {
+            return route;
+        }
+        let _turn = link.check.lock().await;
+        if link.state.lock().tried_large_at.is_none_or(|at| at.elapsed() >= CHECK_INTERVAL) {
+            if let route @ Route::Via(_) = self.find_route(to, None, true).await {
+                self.learn(to, link, route);
+            }
+            link.state.lock().tried_large_at = Some(Instant::now());
+        }
+        link.state.lock().route
     }
 
     fn learn(&self, peer: NodeId, link: &Link, route: Route) {
@@ -230,10 +264,14 @@ impl Detours {
         state.learn(route);
     }
 
-    async fn find_route(&self, to: NodeId, last_relay: Option<NodeId>) -> Route {
-        let ping = self.direct().call(to, Service::Detour, Bytes::new(), PING_TIMEOUT);
+    async fn find_route(&self, to: NodeId, last_relay: Option<NodeId>, is_large: bool) -> Route {
+        let (request, patience) = &match is_large {
+            true => (encode(&Message::LargePing(vec![0; LARGE_PING_BYTES].into())), LARGE_PING_PATIENCE),
+            false => (Bytes::new(), PATIENCE),
+        };
+        let ping = self.direct().call(to, Service::Detour, request.clone(), PING_TIMEOUT);
         let mut direct = pin!(ping.map(|reply| reply.ok().map(|_| Route::Direct)));
-        let direct = match timeout(PATIENCE, &mut direct).await {
+        let direct = match timeout(*patience, &mut direct).await {
             Ok(Some(route)) => return route,
             // A ping may be waiting behind frames that are getting through.
             _ if self.direct().is_moving_backlog(to) => return Route::Direct,
@@ -242,7 +280,7 @@ impl Detours {
         };
         let ping_via = |via| async move {
             let reply =
-                self.tunnel.relay.call_via(via, to, Service::Detour, Bytes::new(), PING_TIMEOUT).await;
+                self.tunnel.relay.call_via(via, to, Service::Detour, request.clone(), PING_TIMEOUT).await;
             reply.map(|_| Route::Via(via))
         };
         let relayed = self.relays_to_try(to, last_relay).into_iter().map(|via| ping_via(via).right_future());

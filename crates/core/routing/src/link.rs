@@ -41,6 +41,8 @@ pub(crate) struct Link {
 pub(crate) struct LinkState {
     pub route: Route,
     pub known_at: Option<Instant>,
+    /// When the last check with a large ping ended.
+    pub tried_large_at: Option<Instant>,
     /// Whether a task is making the periodic check.
     pub is_being_checked: bool,
     /// Whether a task is sending the queue through a relay.

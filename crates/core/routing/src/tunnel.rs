@@ -34,6 +34,8 @@ pub(crate) enum Message {
         frames: Vec<Bytes>,
     },
     Piece(Piece),
+    /// A ping that is answered with these bytes. It needs cluster version 8.
+    LargePing(Bytes),
 }
 
 /// A piece of a call, or of a large frame. The reply to the last is the call's.

@@ -90,3 +90,20 @@ async fn a_detour_changes_its_relay_if_that_damages_what_it_carries() {
         cluster.check_many(6).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_go_round_a_link_that_loses_only_large_packets_until_it_is_mended() {
+    let cluster = Cluster::of(3, 1, 1).await;
+    cluster.decide_calls(|call| match call.from.0 + call.to.0 == 3 && call.request.len() > 1500 {
+        true => Delivery::IsLost,
+        false => Delivery::Arrives,
+    });
+    for _ in 0..2 {
+        write_and_read_large(&cluster).await;
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        assert_eq!(broken_links(&cluster), [FAR]);
+    }
+    cluster.decide_calls(|_| Delivery::Arrives);
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(broken_links(&cluster), []);
+}
