@@ -131,6 +131,7 @@ impl ClusterState {
         match (step, collection.life.stage) {
             (LifeStep::BeginClosing, Stage::Open) => {
                 collection.require_writable()?;
+                self.require_no_asked_split(&collection)?;
                 Ok(self.set_stage(at, id, Stage::Closing))
             }
             (LifeStep::Close { archive, chain, backup, holds }, _) => {

@@ -118,6 +118,15 @@ pub enum Command {
     /// Gives up waiting for these shards' stragglers, and trims the writes up to each one's last purge if a
     /// majority have it.
     TrimPurged(Vec<ShardRef>),
+    /// Gives up waiting for these shards' stragglers, and trims each queue through the given write, as far as a
+    /// majority have saved it. This needs version 8.
+    Trim(Vec<(ShardRef, Snapshot)>),
+    /// Tells a node's memory limit. This needs version 8.
+    NoteMemoryLimit {
+        node: NodeId,
+        incarnation: Incarnation,
+        bytes: u64,
+    },
     /// Starts moving a replica to another node, in place of any move that is under way. The move ends by
     /// itself, once reports show that `from` is no longer needed.
     MoveReplica {
@@ -328,7 +337,9 @@ impl Command {
                     + links
                     + (ids + crate::KeptAnswer::bytes_of(&commit.answer)) / BYTES_PER_ITEM
             }
-            Self::Split(crate::SplitStep::Begin { placements, .. }) => placements.len() / 8,
+            Self::Split(
+                crate::SplitStep::Begin { placements, .. } | crate::SplitStep::Grow { placements, .. },
+            ) => placements.len() / 8,
             Self::Split(crate::SplitStep::Chain { children, .. }) => children.len() / 2,
             Self::ScopeChains(_, ScopeCommand::SetBases { bases, .. }) => bases.len() / 2,
             Self::ScopeChains(_, ScopeCommand::Restore { chains, .. }) => chains.count() / 2,
@@ -338,6 +349,7 @@ impl Command {
             Self::ReportDeleted { shards, .. } => shards.len() / 3,
             Self::ReportSwept { shards, .. } => shards.len() / 3,
             Self::TrimPurged(shards) => shards.len() / 3,
+            Self::Trim(shards) => shards.len() / 3,
             Self::RestoreKeys { keys, .. } => {
                 let answers: usize = keys.iter().map(|key| crate::KeptAnswer::bytes_of(&key.answer)).sum();
                 keys.len() / 2 + answers / BYTES_PER_ITEM

@@ -59,10 +59,18 @@ pub struct NodeState {
     /// That data holds nothing that the purges up to this position have erased, by the word of its latest start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_erased_through: Option<Snapshot>,
+    /// See [`Self::memory_limit`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) memory_limit_bytes: Option<u64>,
 }
 
 impl NodeState {
     const EARLIER_NONCES: usize = 64;
+
+    /// What the node last said that its limit is, from version 8 on. Whatever it is sent when it returns must fit in that.
+    pub fn memory_limit(&self) -> u64 {
+        self.memory_limit_bytes.unwrap_or(u64::MAX)
+    }
 
     /// Whether one of the node's recent starts registered with this nonce. That shows the node that the log
     /// is the one which it followed then.

@@ -69,6 +69,10 @@ impl ClusterState {
                 self.note_swept(at, *node, *incarnation, shards)
             }
             Command::TrimPurged(shards) => Ok(self.trim_purged(at, shards)),
+            Command::Trim(shards) => Ok(self.trim_through(at, shards)),
+            Command::NoteMemoryLimit { node, incarnation, bytes } => {
+                self.note_memory_limit(at, *node, *incarnation, *bytes)
+            }
             Command::EmptyReplica { replica, through } => self.empty_replica(at, *replica, *through),
             Command::ReportEmptied { replica, through } => self.note_emptied(at, *replica, *through),
             Command::MoveReplica { shard, placed_at, from, to } => {
@@ -152,6 +156,7 @@ impl ClusterState {
                     // It may have joined before, in a stretch that a force has lost.
                     keeps_unexplained: self.first_forced_at().is_some() && spec.may_hold_replicas(),
                     kept_erased_through: None,
+                    memory_limit_bytes: None,
                 },
             };
             Arc::make_mut(&mut self.nodes).insert(spec.id, Arc::new(node));
@@ -223,6 +228,20 @@ impl ClusterState {
             let replica = self.shard_mut(shard_ref).holder_mut(id).expect("the node holds this shard");
             *replica = ReplicaAssignment::new(id, replica.since);
         }
+        Ok(at)
+    }
+
+    fn note_memory_limit(
+        &mut self,
+        at: Snapshot,
+        id: NodeId,
+        incarnation: Incarnation,
+        bytes: u64,
+    ) -> Outcome {
+        if self.incarnation(id) != Some(incarnation) {
+            return Err(Refusal::Outdated);
+        }
+        self.node_mut(id).memory_limit_bytes = Some(bytes);
         Ok(at)
     }
 
@@ -580,6 +599,30 @@ impl ClusterState {
                 self.trim(at, shard_ref, Backlog { writes: u64::MAX, bytes: u64::MAX }, true);
                 effective = at;
             }
+        }
+        effective
+    }
+
+    /// How far the shard's queue could be trimmed without losing a write.
+    pub fn trimmable_through(&self, shard_ref: ShardRef) -> Snapshot {
+        let Some(shard) = self.shard(shard_ref) else { return Snapshot(0) };
+        let by_parent = self.collections[&shard_ref.collection].saved_by_parent(shard_ref.shard);
+        shard.saved_by_majority().max(by_parent)
+    }
+
+    fn trim_through(&mut self, at: Snapshot, shards: &[(ShardRef, Snapshot)]) -> Snapshot {
+        let mut effective = self.position;
+        for &(shard_ref, through) in shards {
+            let through = through.min(self.trimmable_through(shard_ref));
+            let has_any =
+                |shard: &&Arc<ShardState>| shard.pending.front().is_some_and(|it| it.link.number <= through);
+            let Some(shard) = self.shard(shard_ref).filter(has_any) else { continue };
+            let (keep, is_child) = (shard.backlog_after(through), shard.role.is_child());
+            self.trim(at, shard_ref, keep, false);
+            if is_child {
+                self.trim_child(shard_ref, keep);
+            }
+            effective = at;
         }
         effective
     }

@@ -195,6 +195,11 @@ impl Backlog {
     pub fn exceeds(self, limit: Backlog) -> bool {
         self.writes > limit.writes || self.bytes > limit.bytes
     }
+
+    /// The limit that keeps within both.
+    pub fn least(self, other: Backlog) -> Backlog {
+        Backlog { writes: self.writes.min(other.writes), bytes: self.bytes.min(other.bytes) }
+    }
 }
 
 impl ShardState {
@@ -287,6 +292,22 @@ impl ShardState {
     pub fn backlog_after(&self, number: Snapshot) -> Backlog {
         let add = |sum: Backlog, bytes| Backlog { writes: sum.writes + 1, bytes: sum.bytes + bytes };
         self.pending_after(number).map(|pending| pending.bytes).fold(Backlog::default(), add)
+    }
+
+    /// The write through which the queue must be trimmed to be within `keep`.
+    pub fn last_write_beyond(&self, keep: Backlog) -> Snapshot {
+        let mut kept = Backlog::default();
+        let beyond = self.pending.iter().rev().find(|write| {
+            kept = Backlog { writes: kept.writes + 1, bytes: kept.bytes + write.bytes };
+            kept.exceeds(keep)
+        });
+        beyond.map_or(self.trimmed.number, |write| write.link.number)
+    }
+
+    /// The last write that a majority have in their checkpoints.
+    pub(crate) fn saved_by_majority(&self) -> Snapshot {
+        let reported = self.holders().filter_map(|replica| replica.durable);
+        reported.filter(|&write| self.has_quorum(|it| it.durable >= Some(write))).max().unwrap_or_default()
     }
 
     /// Whether the replicas for which `counts` holds are a majority. During a move they must be a majority

@@ -18,6 +18,12 @@ pub enum SplitStep {
         /// The nodes for each child.
         placements: Vec<Vec<NodeId>>,
     },
+    /// Like `Begin`, for a split that nobody has asked for. It is `Outdated` unless the collection splits by itself, and
+    /// has no split under way. This needs version 8.
+    Grow { collection: CollectionId, seen: Snapshot, placements: Vec<Vec<NodeId>> },
+    /// Removes the children of a split that `Grow` began, and that nobody has asked for since. The collection still
+    /// splits by itself. This needs version 8.
+    GiveUp { collection: CollectionId, seen: Snapshot },
     Chain {
         parent: ShardRef,
         /// The parent's hash chain when the split began, as computed from the same rows as the children's.
@@ -49,6 +55,9 @@ pub struct Splits {
     /// The position at which a split last began, was cancelled or was switched, or the collection was arranged.
     pub changed_at: Snapshot,
     pub(crate) switched_at: Snapshot,
+    /// Whether the last split began by itself, and nobody has asked for it since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_unasked: bool,
     /// Every number of shards that a split has set out for.
     pub(crate) counts: BTreeSet<u32>,
     /// The nodes that have yet to report that they deleted a cancelled child or a retired parent, each with the

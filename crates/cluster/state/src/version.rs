@@ -5,7 +5,7 @@
 
 use tideline_model::{Error, ErrorCode, Snapshot, TokenRule, Version};
 
-use crate::{ClusterState, Command, NodeState, Outcome};
+use crate::{ClusterState, Command, NodeState, Outcome, SplitStep};
 
 /// How many nodes a refusal names.
 const MAX_NAMED_NODES: usize = 8;
@@ -16,14 +16,16 @@ impl Command {
     pub fn since(&self) -> Option<Version> {
         let is_new = match self {
             Command::TakeBack(..) | Command::NoteModel { .. } | Command::FollowFurtherAfter(..) => true,
+            Command::Trim(_) | Command::NoteMemoryLimit { .. } => true,
+            Command::Split(step) => matches!(step, SplitStep::Grow { .. } | SplitStep::GiveUp { .. }),
+            Command::Life { step, .. } => step.is_of_version_8(),
+            Command::CopyAccess(.., step) => step.is_of_version_8(),
             Command::AddNodes(_)
             | Command::CreateCollection { .. }
             | Command::BeginRestore { .. }
             | Command::SetGrant { .. }
             | Command::Succession(..)
             | Command::InheritHolds(..)
-            | Command::CopyAccess(..)
-            | Command::Life { .. }
             | Command::Follow { .. }
             | Command::FollowFurther(_)
             | Command::DrainNode { .. }
@@ -51,7 +53,6 @@ impl Command {
             | Command::MoveReplica { .. }
             | Command::CancelMove { .. }
             | Command::PauseRepairs { .. }
-            | Command::Split(_)
             | Command::Tick(_)
             | Command::BeginRestoreInGroups { .. }
             | Command::Restore(_)
@@ -125,6 +126,9 @@ impl ClusterState {
             return Ok(self.position);
         }
         self.require_support_for(version)?;
+        if self.version < Version::V8 && version >= Version::V8 && self.cluster_id().is_some() {
+            self.note_upgrade_of_keys(at);
+        }
         self.version = version;
         self.give_missing_uids();
         self.note_change_of_names(at);

@@ -25,6 +25,11 @@ impl Collection {
         id.split_into()
     }
 
+    /// Whether a split is under way that nobody has asked for, so that it may be given up.
+    pub fn is_growing(&self) -> bool {
+        self.splits.is_unasked && self.splitting_into().is_some()
+    }
+
     /// The children of the split that is under way.
     pub fn children(&self) -> impl Iterator<Item = (ShardRef, &Arc<ShardState>)> {
         self.other_shards().filter(|(_, shard)| shard.role.is_child())

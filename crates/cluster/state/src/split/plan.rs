@@ -34,8 +34,29 @@ impl ClusterState {
         &self,
         collection: &Collection,
         shards: u32,
-        mut room: BTreeMap<NodeId, Size>,
+        room: BTreeMap<NodeId, Size>,
     ) -> Result<SplitStep> {
+        let placements = self.place_children(collection, shards, room)?;
+        Ok(SplitStep::Begin { collection: collection.id, seen: self.position, placements })
+    }
+
+    /// Like [`Self::plan_split`], for a collection that splits by itself.
+    pub fn plan_growth(
+        &self,
+        collection: &Collection,
+        shards: u32,
+        room: BTreeMap<NodeId, Size>,
+    ) -> Result<SplitStep> {
+        let placements = self.place_children(collection, shards, room)?;
+        Ok(SplitStep::Grow { collection: collection.id, seen: self.position, placements })
+    }
+
+    fn place_children(
+        &self,
+        collection: &Collection,
+        shards: u32,
+        mut room: BTreeMap<NodeId, Size>,
+    ) -> Result<Vec<Vec<NodeId>>> {
         let size = collection.size_of_a_child(shards);
         self.set_room_aside_for_splits(&mut room);
         for (&node, room) in &mut room {
@@ -58,7 +79,7 @@ impl ClusterState {
         placements.iter().flatten().for_each(|&node| *given.entry(node).or_default() += 1);
         match given.iter().find(|&(node, &count)| room.get(node).is_some_and(|it| fitting(it) < count)) {
             Some((&node, &count)) => Err(self.lack_of_room(collection, node, room[&node], size, count)),
-            None => Ok(SplitStep::Begin { collection: collection.id, seen: self.position, placements }),
+            None => Ok(placements),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Error, ErrorCode, NodeId, ShardId, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, ShardId, Snapshot, Version};
 
 use crate::{
     Backlog, ChainLink, ChildHistory, ClusterState, Collection, Outcome, PendingWrite, Refusal, ShardRef,
@@ -21,12 +21,17 @@ impl Collection {
                 Err(Error::invalid(format!("shards: must be from 1 to {}", Self::MAX_SHARDS)))
             }
             Some(into) if into == shards => Ok(false),
-            Some(into) => conflict(format!("{name} is being split into {into} shards: wait, or cancel that")),
+            Some(into) => Err(self.conflict_with_split(into)),
             None if shards.is_multiple_of(count) => Ok(shards > count),
             None => {
                 conflict(format!("{name} has {count} shards, and can only be split into a multiple of that"))
             }
         }
+    }
+
+    fn conflict_with_split(&self, into: u32) -> Error {
+        let message = format!("{} is being split into {into} shards: wait, or cancel that", self.name);
+        Error::new(ErrorCode::Conflict, message)
     }
 
     pub(crate) fn shard_mut(&mut self, id: ShardId) -> &mut ShardState {
@@ -117,7 +122,21 @@ impl ClusterState {
     pub(crate) fn split(&mut self, at: Snapshot, step: &SplitStep) -> Outcome {
         match *step {
             SplitStep::Begin { collection, seen, ref placements } => {
-                self.begin_split(at, collection, seen, placements)
+                let outcome = self.begin_split(at, collection, seen, placements);
+                if outcome == Ok(at) {
+                    self.collection_mut(collection).splits.is_unasked = false;
+                }
+                outcome
+            }
+            SplitStep::Grow { collection, seen, ref placements } => {
+                self.grow(at, collection, seen, placements)
+            }
+            SplitStep::GiveUp { collection, seen } => {
+                if !self.collection_by_id(collection)?.is_growing() {
+                    return Err(Refusal::Outdated);
+                }
+                self.note_change(at, collection, seen)?;
+                Ok(self.remove_shards(at, collection, ShardRole::is_child))
             }
             SplitStep::Chain { parent, cut, ref children } => self.chain_children(at, parent, cut, children),
             SplitStep::Cancel { collection, seen } => {
@@ -166,7 +185,7 @@ impl ClusterState {
         if !collection.would_split_into(placements.len() as u32)? {
             let is_asked_again =
                 collection.splitting_into().is_some() && collection.splits.changed_at <= seen;
-            if is_asked_again && self.version >= tideline_model::Version::V6 {
+            if is_asked_again && self.version >= Version::V6 {
                 self.collection_mut(id).splits.changed_at = at;
                 return Ok(at);
             }
@@ -183,6 +202,33 @@ impl ClusterState {
         self.collection_mut(id).add_children(at, placements);
         self.placed_at = at;
         Ok(at)
+    }
+
+    fn grow(
+        &mut self,
+        at: Snapshot,
+        id: CollectionId,
+        seen: Snapshot,
+        placements: &[Vec<NodeId>],
+    ) -> Outcome {
+        let collection = self.collection_by_id(id)?;
+        if !collection.is_automatic || collection.splitting_into().is_some() {
+            return Err(Refusal::Outdated);
+        }
+        let outcome = self.begin_split(at, id, seen, placements);
+        if outcome == Ok(at) {
+            self.collection_mut(id).splits.is_unasked = true;
+        }
+        outcome
+    }
+
+    /// A closing removes the children, so it would undo a split that has been acknowledged.
+    pub(crate) fn require_no_asked_split(&self, collection: &Collection) -> Result<(), Error> {
+        match collection.splitting_into().filter(|_| self.version >= Version::V8 && !collection.is_growing())
+        {
+            Some(into) => Err(collection.conflict_with_split(into)),
+            None => Ok(()),
+        }
     }
 
     fn chain_children(
@@ -225,7 +271,7 @@ impl ClusterState {
 
     /// Keeps a child that is slow to catch up from filling its queue, which would refuse writes. The parent's
     /// checkpoints have what it has trimmed, and a replica of the child that lacks those writes copies one.
-    fn trim_child(&mut self, child: ShardRef, keep: Backlog) {
+    pub(crate) fn trim_child(&mut self, child: ShardRef, keep: Backlog) {
         let collection = self.collection_mut(child.collection);
         let saved = collection.saved_by_parent(child.shard);
         let is_due = |child: &ShardState| {

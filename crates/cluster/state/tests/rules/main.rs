@@ -1,7 +1,9 @@
 //! Each rule of the cluster state, told as a short story.
 
+mod backlogs;
 mod closing;
 mod edges;
+mod growth;
 mod patches;
 mod recent_ids;
 mod replay;
