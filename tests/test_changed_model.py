@@ -65,6 +65,12 @@ def test_embedding_anew_takes_the_new_model_for_that_collection_only(node, endpo
         client.collection("notes").search(sentence="a meal to eat")
 
 
+def test_a_search_of_several_collections_needs_the_model_of_each(node, endpoint):  # noqa: F811
+    change(endpoint)
+    node.client().create_collection("letters", model="words").upload(NEW)
+    assert "that mail has" in node.refuse("search", "letters,mail", "--meaning", "a meal to eat")
+
+
 def test_an_endpoint_that_limits_its_calls_still_serves(node, endpoint):  # noqa: F811
     mail = node.client(retry_for_s=0).collection("mail")
     mail.search(sentence="a meal to eat")
