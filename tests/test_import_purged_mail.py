@@ -264,7 +264,6 @@ def test_mail_that_the_last_release_purged_stays_out_during_an_upgrade_and_after
     with Cluster(tmp_path / "cluster", nodes=2, program=previous) as cluster:
         cluster.install(1, PROGRAM)
         cluster.wait_until_ready()
-        cluster.env["TIDELINE_URL"] = cluster.urls[1]
         cases = matter(cluster)
         moved = [{"id": id, "matter": "quarantine"} for id in texts(cases, text="secret0")]
         cases.upload(moved, replace=True, move=True)

@@ -1,9 +1,7 @@
 //! Remembers which embedding model a collection's vectors came from, by what it makes of one fixed sentence.
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionId, Digest, Metric, Snapshot};
-
-use crate::{ClusterState, Outcome};
+use tideline_model::{Digest, Metric};
 
 /// Distances between sketches are those between their vectors, to about a tenth.
 const SUMS: usize = 64;
@@ -40,23 +38,6 @@ impl ModelSketch {
             Vec::from_iter(sums.iter().map(|it| it / scale))
         });
         length(&Vec::from_iter(own.iter().zip(&other).map(|(a, b)| a - b))) <= TOLERANCE * length(&own)
-    }
-}
-
-impl ClusterState {
-    /// It changes nothing unless the collection's sketch is still the one that it `replaces`.
-    pub(crate) fn note_model(
-        &mut self,
-        at: Snapshot,
-        id: CollectionId,
-        sketch: &ModelSketch,
-        replaces: Option<&ModelSketch>,
-    ) -> Outcome {
-        if self.collection_by_id(id)?.model_sketch.as_ref() != replaces {
-            return Ok(self.position);
-        }
-        self.collection_mut(id).model_sketch = Some(sketch.clone());
-        Ok(at)
     }
 }
 

@@ -324,6 +324,21 @@ impl ClusterState {
         Ok(at)
     }
 
+    /// It changes nothing unless the collection's sketch is still the one that it `replaces`.
+    fn note_model(
+        &mut self,
+        at: Snapshot,
+        id: CollectionId,
+        sketch: &crate::ModelSketch,
+        replaces: Option<&crate::ModelSketch>,
+    ) -> Outcome {
+        if self.collection_by_id(id)?.model_sketch.as_ref() != replaces {
+            return Ok(self.position);
+        }
+        self.collection_mut(id).model_sketch = Some(sketch.clone());
+        Ok(at)
+    }
+
     fn add_attributes(
         &mut self,
         at: Snapshot,
