@@ -158,7 +158,7 @@ def test_a_backup_after_a_force_leaves_all_that_the_log_has_lost(own_cluster):
 
 
 def test_a_follower_takes_closings_and_drops_across_a_rotation(sites):  # noqa: F811
-    closed, dropped, both = cases = [Case(sites.first) for _ in range(3)]
+    closed, dropped, both, apart = cases = [Case(sites.first) for _ in range(4)]
     closed.write("secret")
     close(both)
     with sites.following():
@@ -169,9 +169,10 @@ def test_a_follower_takes_closings_and_drops_across_a_rotation(sites):  # noqa: 
     closed.purge("secret")
     close(closed)
     both.ok("DELETE", "")
+    close(apart, "cold")
     with sites.following():
         sites.back_up(*cases)
-    assert [sites.copy(it).found() for it in cases] == ["closed", "not_found", "not_found"]
+    assert [sites.copy(it).found() for it in cases] == ["closed", "not_found", "not_found", "closed"]
 
 
 def test_a_follower_takes_a_drop_under_another_name_of_its_archive(sites):  # noqa: F811

@@ -11,7 +11,7 @@ use tideline_client::{CollectionBody, Failover};
 
 use crate::access::{self, AccessTaken};
 use crate::ownership::{Intent, Knowledge, Local, Site, State, Tenure, Verdict, decide};
-use crate::plan::{ask_cluster, plan, take_step};
+use crate::plan::{ask_cluster, describe, plan, take_step};
 use crate::reader::Reader;
 use crate::restore::RestoreOptions;
 use crate::standing::{Owner, Standing, state_of};
@@ -191,11 +191,18 @@ impl<'a> SecondSite<'a> {
     ) -> Result<Followed> {
         let (nodes, options) = (self.nodes, &self.options);
         let taking = Taking { nodes, reader, ending, stays_closed: ending.is_some(), options };
-        self.require_trust(reader, ending).await?;
-        if ending.is_some() && follower.is_some_and(|it| !it.is_closed) {
+        let has_backup = follower.is_some_and(|it| it.has_backup(reader.seal()));
+        match ending.filter(|_| has_backup) {
+            Some(ending) => self.require_trust_in_ending(reader, ending).await?,
+            None => self.require_trust(reader, ending).await?,
+        }
+        if ending.is_some() && follower.is_some_and(|it| !it.is_closed && it.last_write > it.created) {
             reader.read_back(&options.progress).await?;
         }
-        taking.run(self.begin(&taking, follower)).await?;
+        match ending.is_some() && has_backup {
+            true => taking.run(describe(nodes, &reader.seal().collection)).await?,
+            false => taking.run(self.begin(&taking, follower)).await?,
+        };
         Ok(if ending.is_some() { Followed::Closed } else { Followed::Took(reader.seal().clone().into()) })
     }
 
@@ -204,6 +211,14 @@ impl<'a> SecondSite<'a> {
         self.options.trust.require(self.nodes, reader).await?;
         let Some(ending) = ending else { return Ok(()) };
         self.options.trust.require_of_ending(self.nodes, ending, reader.seal()).await
+    }
+
+    /// If nothing is taken from the seal, which may be from before a rotation, an ending by a key in use is enough.
+    async fn require_trust_in_ending(&self, reader: &Reader, ending: &Ending) -> Result<()> {
+        match self.options.trust.is_in_use(self.nodes, &ending.signer, &ending.signature).await? {
+            true => Ok(()),
+            false => self.require_trust(reader, Some(ending)).await,
+        }
     }
 
     /// Makes the backup the follower's goal.
@@ -231,11 +246,8 @@ impl<'a> SecondSite<'a> {
         take_step(self.nodes, name, &Step::Follow { begin, archive: self.archive.address()? }).await
     }
 
-    /// Nothing is taken from the backup, whose seal may be from before a rotation. So an ending by a key in use is enough.
     async fn drop_follower(&self, reader: &Reader, ending: &Ending, follower: &Follower) -> Result<Followed> {
-        if !self.options.trust.is_in_use(self.nodes, &ending.signer, &ending.signature).await? {
-            self.require_trust(reader, Some(ending)).await?;
-        }
+        self.require_trust_in_ending(reader, ending).await?;
         ensure!(
             follower.is_before(reader.seal()),
             "the archive's record is of an earlier backup, or of another history"
@@ -266,9 +278,9 @@ impl<'a> SecondSite<'a> {
         let lacks = |(name, follower): (String, Follower)| async move {
             let has = async {
                 let reader = self.archive.reader(&name).await?;
-                anyhow::Ok(
-                    follower.is_before(reader.seal()) && follower.last_write == reader.seal().last_write,
-                )
+                let is_here = state_of(reader.ending().await?.as_ref()) != State::Elsewhere;
+                let seal = reader.seal();
+                anyhow::Ok(is_here && follower.is_before(seal) && follower.last_write == seal.last_write)
             };
             !has.await.unwrap_or(false)
         };

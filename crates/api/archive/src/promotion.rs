@@ -35,9 +35,14 @@ impl SecondSite<'_> {
     /// Takes the archive's keys and grants, if they continue the cluster's.
     pub async fn update_access(&self) -> Result<Option<AccessTaken>> {
         let Some(record) = self.archive.access_if_any().await? else { return Ok(None) };
-        let request =
-            TakeAccess { record, purpose: AccessPurpose::Promote, is_behind: self.is_behind().await? };
-        access::take(self.nodes, request, &self.options.trust).await
+        let take = |is_behind| {
+            let request = TakeAccess { record: record.clone(), purpose: AccessPurpose::Promote, is_behind };
+            access::take(self.nodes, request, &self.options.trust)
+        };
+        // The followers' records are read only if something waits for them.
+        let taken = take(true).await?;
+        let is_waiting = taken.as_ref().is_some_and(|it| !it.left_out.waiting.is_empty());
+        if is_waiting && !self.is_behind().await? { take(false).await } else { Ok(taken) }
     }
 
     /// Keeps every other site from adding to the archive, and has the commands that follow it here stop.

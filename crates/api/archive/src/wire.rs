@@ -311,7 +311,11 @@ impl Follower {
             let closure = it.closure.as_ref().filter(|closure| closure.elsewhere.is_none());
             self.is_closed && closure.is_some_and(|closure| closure.through == self.through)
         };
-        self.gist == Some(seal.gist().to_string()) && ending.map_or(!self.is_closed, has_ending)
+        self.has_backup(seal) && ending.map_or(!self.is_closed, has_ending)
+    }
+
+    pub(crate) fn has_backup(&self, seal: &Seal) -> bool {
+        self.gist == Some(seal.gist().to_string())
     }
 
     pub(crate) fn is_before(&self, seal: &Seal) -> bool {

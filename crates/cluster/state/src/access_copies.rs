@@ -55,7 +55,7 @@ impl ClusterState {
     }
 
     /// The keys from before count as made at this position.
-    pub fn note_upgrade_of_keys(&mut self, at: Snapshot) {
+    pub(crate) fn note_upgrade_of_keys(&mut self, at: Snapshot) {
         Arc::make_mut(&mut self.api_keys).upgraded_at.get_or_insert(at);
     }
 

@@ -100,7 +100,7 @@ pub enum AccessStep {
 }
 
 impl AccessStep {
-    pub fn is_of_version_8(&self) -> bool {
+    pub(crate) fn is_of_version_8(&self) -> bool {
         matches!(self, Self::TakeGrant { .. } | Self::ReserveName(..) | Self::NoteFollowed(_))
     }
 }

@@ -125,7 +125,7 @@ pub enum LifeStep {
 }
 
 impl LifeStep {
-    pub fn is_of_version_8(&self) -> bool {
+    pub(crate) fn is_of_version_8(&self) -> bool {
         matches!(self, Self::PromoteForDrill | Self::TakeHolds(_) | Self::OpenFollower)
     }
 }

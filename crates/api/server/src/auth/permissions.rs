@@ -66,6 +66,7 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         | ("POST", "/v1/collections/{name}/purge" | "/v1/collections/{name}/purge/preview")
         | ("GET", "/v1/collections/{name}/idempotency")
         | ("POST", "/v1/collections/{name}/history/scope" | "/v1/collections/{name}/backup/ending")
+        | ("POST", "/v1/collections/{name}/backup/standing")
         | ("POST", "/v1/collections/{name}/seal/files" | "/v1/collections/{name}/backup/plan")
         | ("POST", "/v1/collections/{name}/backup/page" | "/v1/collections/{name}/backup/run")
         | ("GET", "/v1/collections/{name}/seal" | "/v1/collections/{name}/history") => {
