@@ -289,8 +289,9 @@ impl Recovery {
         if needs_force && !(self.forced && has_quorum(true) && is_complete) {
             return None;
         }
+        // Only a voter can be elected, so even a force needs one that has a log.
+        let tip = Some(best_of_voters(best, reports)?);
         // A working log may change its members between two answers, so only the next round can tell a loss.
-        let tip = best_of_voters(best, reports);
         if latest_change(reports) > tip && self.witnessed.max(self.changed) <= tip {
             return Some(RecoveryStep::Ask(request));
         }
@@ -330,6 +331,13 @@ impl Recovery {
     /// The voters that have answered an earlier round, but not this one.
     pub fn fallen_silent(&self, reports: &VoterReports) -> Vec<NodeId> {
         self.heard.iter().filter(|voter| !reports.contains_key(voter)).copied().collect()
+    }
+
+    /// The node with the best log, if every voter that it names has answered that it has none.
+    pub fn outsider_with_only_log(reports: &VoterReports) -> Option<NodeId> {
+        let (&node, best) = reports.iter().max_by_key(|(_, it)| it.tip).filter(|(_, it)| it.tip.is_some())?;
+        let has_none = |voter| reports.get(voter).is_some_and(|it| it.tip.is_none());
+        best.configs.iter().flatten().all(has_none).then_some(node)
     }
 
     /// Whether there is evidence that even the best log of a voter lacks an entry that may have been committed.

@@ -65,6 +65,19 @@ fn a_force_asks_again_a_voter_that_has_answered_without_granting_the_fence() {
 }
 
 #[test]
+fn a_force_waits_for_a_voter_with_a_log_although_a_former_voter_has_one() {
+    let blank = VoterReport { tip: None, configs: Vec::new(), ..report(3, Lost, 0) };
+    let former = report(3, Unverified, 7);
+    let mut reports = [blank.clone(), blank.clone(), blank, former.clone()];
+    let outsider = |reports: &[VoterReport]| {
+        Recovery::outsider_with_only_log(&(1..).map(NodeId).zip(reports.iter().cloned()).collect())
+    };
+    assert_eq!((step(FENCE, true, reports.clone()), outsider(&reports)), (None, Some(NodeId(4))));
+    reports[1] = former;
+    assert!(step(FENCE, true, reports.clone()).is_some() && outsider(&reports).is_none());
+}
+
+#[test]
 fn a_shorter_log_does_not_reach_the_target() {
     assert_eq!(
         [None, tip(6), tip(7), tip(8)].map(|log| RecoveryTarget(tip(7)).is_reached_by(log)),

@@ -63,6 +63,7 @@ const LONGEST_STALL: Duration = Duration::from_secs(60);
 const HAS_RECOVERED: &str = "it has recovered, and needs no force unless it comes to wait for more voters";
 const NOT_RECOVERING: &str =
     "it is not recovering. If it is a voter, force the others, and then this one again";
+const NO_VOTER_HAS_A_LOG: &str = "no voter has a log. Put back the disk of one, or make a new cluster: see \"A lost majority\" in the runbook";
 
 /// A node's store, and its instance of Raft while it runs one.
 pub struct Voter {
@@ -99,6 +100,8 @@ struct Progress {
     waiting_for: Option<String>,
     /// Whether an operator has forced that recovery, or the one that is about to begin.
     is_forced: bool,
+    /// Whether its last round found a log only on a node that doesn't vote.
+    has_no_candidate: bool,
 }
 
 impl Voter {
@@ -157,7 +160,7 @@ impl Voter {
     /// Why [`Self::force`] would do nothing at this moment, if that is so.
     pub fn why_force_is_void(&self) -> Option<&'static str> {
         match (self.recovering(), self.raft()) {
-            (Some(_), _) => None,
+            (Some(_), _) => self.progress.lock().has_no_candidate.then_some(NO_VOTER_HAS_A_LOG),
             (None, Some(_)) if self.context.tail.alarm().is_some() => None,
             (None, Some(_)) => Some(HAS_RECOVERED),
             (None, None) => Some(NOT_RECOVERING),

@@ -159,6 +159,8 @@ impl Voter {
             procedure.roll_call.hear(*me, &self.report_with_roll().into());
         }
         let decision = procedure.end_round(&circumstances);
+        self.progress.lock().has_no_candidate =
+            Recovery::outsider_with_only_log(&procedure.reports).is_some();
         procedure.roll_call.alarm.inspect(|&alarm| tail.disks.raise(alarm));
         absences.lock().here = match &decision {
             Err(Obstacle::RollCall { absent, .. }) => absent.clone(),

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use tideline_model::NodeId;
 
-use super::Voter;
+use super::{NO_VOTER_HAS_A_LOG, Voter};
 use crate::absences::absence;
-use crate::recovery::{Integrity, Obstacle, Procedure};
+use crate::recovery::{Integrity, Obstacle, Procedure, Recovery};
 
 pub(super) const OTHER_VOTERS: &str = "the other voters";
 
@@ -45,7 +45,9 @@ impl Voter {
         let mut reason =
             format!("more voters: nodes {answered:?} answer, {empty} of them with an empty or damaged log");
         let silent: Vec<u32> = recovery.fallen_silent(reports).iter().map(|node| node.0).collect();
-        if recovery.forced && !silent.is_empty() {
+        if let Some(node) = Recovery::outsider_with_only_log(reports) {
+            reason += &format!("; {NO_VOTER_HAS_A_LOG}. Node {node} has one, but is no voter");
+        } else if recovery.forced && !silent.is_empty() {
             reason += &format!(
                 "; voters {silent:?} have answered before, so the force waits for them. If they are gone for good, \
                  name them to `tideline cluster go-on-without`: see \"A lost majority\" in the runbook"
