@@ -1,6 +1,6 @@
 //! Remembers the outcomes of recent writes, so that a write that is sent again takes effect only once.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter::once;
 use std::num::NonZero;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -63,6 +63,17 @@ impl Serialize for KeyedWrite {
             Self(digest, number, chain, answer) => (digest, number, chain, answer).serialize(serializer),
         }
     }
+}
+
+impl KeyedWrite {
+    fn is(&self, key: &KeptKey) -> bool {
+        (*self.0, self.1, self.2, &self.3) == (key.digest, key.number, key.chain, &key.answer)
+    }
+}
+
+fn bytes_in_memory(answer: &Option<KeptAnswer>) -> u64 {
+    const BYTES_AROUND_AN_ANSWER: u64 = 64;
+    answer.as_ref().map_or(0, |answer| BYTES_AROUND_AN_ANSWER + answer.0.len() as u64)
 }
 
 /// The digest of a restored key whose write the history may or may not hold.
@@ -195,9 +206,8 @@ impl IdempotencyTable {
     }
 
     fn count_answer(&mut self, end: u64, answer: &Option<KeptAnswer>) {
-        const BYTES_AROUND_AN_ANSWER: u64 = 64;
-        if let Some(answer) = answer {
-            *self.answer_bytes.entry(end).or_default() += BYTES_AROUND_AN_ANSWER + answer.0.len() as u64;
+        if answer.is_some() {
+            *self.answer_bytes.entry(end).or_default() += bytes_in_memory(answer);
         }
     }
 
@@ -284,7 +294,23 @@ impl IdempotencyTable {
     }
 
     fn restore(&mut self, state: &ClusterState, collection: CollectionId, keys: &[KeptKey]) {
+        // A drop frees no keys, so from version 8 on a restore adds no second copy of one.
+        let restored = state.collections.get(&collection).filter(|_| state.version() >= Version::V8);
+        let strangers = restored.map(|restored| {
+            let mut namesakes = state.namesakes_dropped_after(&restored.name, Snapshot(0));
+            namesakes.retain(|&id| id != collection && restored.ancestors.iter().all(|it| it.id != id));
+            namesakes
+        });
         for key in keys {
+            if let Some(strangers) = &strangers {
+                self.forget_restored_copies(key, strangers);
+                let has_it = |(_, keys, through): (_, &Keys, _)| {
+                    key.number <= through && keys.get(&key.hash).is_some_and(|it| it.is(key))
+                };
+                if self.keys_of(state, collection).any(has_it) {
+                    continue;
+                }
+            }
             // Rounding up to whole generations keeps the groups few.
             let ticks_left = key.ticks_left.min(TICKS_KEPT + TICKS_IN_GENERATION);
             let end = (state.ticks() + ticks_left).next_multiple_of(TICKS_IN_GENERATION);
@@ -296,6 +322,18 @@ impl IdempotencyTable {
                 .entry(collection)
                 .or_default()
                 .insert(key.hash, KeyedWrite(key.digest.into(), key.number, chain, answer));
+        }
+    }
+
+    /// Takes the key from dropped collections that had it from an archive too.
+    fn forget_restored_copies(&mut self, key: &KeptKey, dropped: &BTreeSet<CollectionId>) {
+        for (end, group) in &mut self.restored {
+            for id in dropped {
+                if group.get(id).and_then(|keys| keys.get(&key.hash)).is_some_and(|it| it.is(key)) {
+                    Arc::make_mut(group).entry(*id).or_default().remove(&key.hash);
+                    self.answer_bytes.entry(*end).and_modify(|bytes| *bytes -= bytes_in_memory(&key.answer));
+                }
+            }
         }
     }
 
