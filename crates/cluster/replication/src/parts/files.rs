@@ -26,7 +26,7 @@ use tokio::time::Instant;
 
 use self::entries::Entries;
 use self::kept::{DRAFT, UNCONFIRMED, kept_path_of};
-pub(crate) use self::kept::{Purges, kept_files_on};
+pub(crate) use self::kept::{Purges, kept_files_on, owner_of};
 use self::large::INCOMING;
 pub(crate) use self::large::PartDraft;
 use self::records::{HEADER_BYTES, header, is_intact_on_device, scan};

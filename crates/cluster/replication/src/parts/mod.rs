@@ -17,7 +17,9 @@ use std::sync::Arc;
 
 pub(crate) use abandoned::{Uncommitted, worth_expiring};
 use bytes::Bytes;
-pub(crate) use files::{FOLDER, KEPT, PartDraft, PartFiles, Purges, Record, kept_files_on, records_on};
+pub(crate) use files::{
+    FOLDER, KEPT, PartDraft, PartFiles, Purges, Record, kept_files_on, owner_of, records_on,
+};
 pub(crate) use large::{PartInFile, Piece};
 pub use lease::Lease;
 pub(crate) use note::Note;

@@ -167,10 +167,6 @@ impl PartStore {
         self.files.noted()
     }
 
-    pub fn kept_shards(&self) -> BTreeSet<ShardRef> {
-        self.files.kept_shards()
-    }
-
     pub fn shards(&self) -> BTreeSet<ShardRef> {
         self.files.shards()
     }

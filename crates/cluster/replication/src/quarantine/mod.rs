@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! shards/12-3/unexplained       a marker, which goes once the replica has matched the log's hash chain
+//!                               and holds the lineage that the replica comes from, in decimal
 //! shards/12-3/forced            a second marker, if a forced recovery came since: see `replica::rebuild`
 //! shards/12-3.4711.kept/        a quarantined replica that was set aside, to make way for another
 //! parts/0000000000000007.kept   a file of parts, from which only parts that the log names are read
@@ -25,14 +26,14 @@ use std::io;
 use std::sync::Arc;
 
 use tideline_consensus::Log;
-use tideline_model::{Error, Result, Snapshot};
+use tideline_model::{Error, Lineage, Result, Snapshot};
 use tideline_runtime::{Disk, Env};
 use tideline_state::ShardRef;
 use tokio::sync::{Mutex, watch};
 
 pub(crate) use self::damaged::with_damaged;
 use crate::parts::KEPT;
-use crate::replica;
+use crate::{followed, replica};
 
 const UNEXPLAINED: &str = "unexplained";
 /// Says that an operator has given up the writes which the log lacks. Without it they may have been acknowledged,
@@ -143,7 +144,7 @@ impl Quarantine {
     }
 
     async fn mark(&self, shard: ShardRef) -> Result<()> {
-        self.change(shard, |disk, folder| create_marker(disk, folder, UNEXPLAINED)).await?;
+        self.change(shard, mark_unexplained).await?;
         self.in_place.send_modify(|shards| _ = shards.insert(shard));
         Ok(())
     }
@@ -198,6 +199,23 @@ fn unused_kept_path(disk: &dyn Disk, folder: &str, Snapshot(position): Snapshot)
     let taken = BTreeSet::from_iter(folders(disk)?.into_iter().map(|(_, path)| path));
     let mut paths = (position..).map(|tag| format!("{folder}.{tag}{KEPT}"));
     Ok(paths.find(|path| !taken.contains(path)).expect("there are more numbers than folders"))
+}
+
+/// The lineage that the node followed when it quarantined the folder, if the marker says so.
+pub(crate) fn lineage_of(disk: &dyn Disk, folder: &str) -> Option<Lineage> {
+    let content = disk.read(&format!("{folder}/{UNEXPLAINED}")).ok()??;
+    str::from_utf8(&content).ok()?.parse().ok().map(Lineage)
+}
+
+/// Only a salvage reads the lineage, so a disk that has no room for it stops no start.
+fn mark_unexplained(disk: &dyn Disk, folder: &str) -> io::Result<()> {
+    let followed = || Some(followed::read(disk).ok()??.lineage);
+    let lineage = lineage_of(disk, folder).or_else(followed);
+    let mut marker = disk.create(&format!("{folder}/{UNEXPLAINED}"))?;
+    if let Some(Lineage(lineage)) = lineage {
+        _ = marker.append(lineage.to_string().as_bytes()).and_then(|()| marker.sync());
+    }
+    disk.sync_folder(folder)
 }
 
 fn create_marker(disk: &dyn Disk, folder: &str, name: &str) -> io::Result<()> {

@@ -17,10 +17,10 @@ use tideline_index::ShardStore as Index;
 use tideline_model::{DocId, Error, ErrorCode, NodeId, Result, Schema, Snapshot};
 use tideline_runtime::{Charge, Env, Purpose};
 use tideline_scheduler::Lane;
-use tideline_state::{ClusterState, ShardRef};
+use tideline_state::{ClusterState, Collection, ShardRef};
 
 use crate::messages::{PurgeRange, Request};
-use crate::parts::Purges;
+use crate::parts::{PartFiles, Purges, owner_of};
 use crate::{Replicas, replica};
 
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(30)];
@@ -70,10 +70,11 @@ impl Replicas {
             *erasure = Erasure { contents, ..Erasure::default() };
         }
         let (state, after) = (self.log.cluster_state(), erasure.through);
-        let has_news = state.discarded_at() > after || state.shards().any(|(_, it)| it.last_purge > after);
+        let has_news = state.discarded_at() > after
+            || state.shards().any(|(_, it)| it.last_purge > after)
+            || state.collections().any(|it| unseen_after(it, after) < after);
         if has_news {
-            let mut shards = self.part_log.parts().kept_shards();
-            shards.extend(erasure.contents.replicas.iter().map(|&(shard, _)| shard));
+            let shards = self.shards_in(&erasure.contents, &state).await;
             let purges = Arc::new(self.purges_of(shards, &state, after).await?);
             let contents = &erasure.contents;
             if !self.erase_from(contents, &state, &purges, None).await? && !erasure.has_missed_some {
@@ -84,6 +85,20 @@ impl Replicas {
             (erasure.through, erasure.pause) = (state.position(), Duration::ZERO);
         }
         Ok(())
+    }
+
+    /// The shards that the data is of, under the numbers that their collections have today.
+    async fn shards_in(&self, contents: &Contents, state: &Arc<ClusterState>) -> BTreeSet<ShardRef> {
+        let (disk, replicas, state) = (self.env.disk.clone(), contents.replicas.clone(), state.clone());
+        let list = move |files: &PartFiles| {
+            let today = |(shard, folder): (ShardRef, String)| {
+                let uid = Index::listing_of(disk.clone(), &folder).ok().and_then(|listing| listing.uid);
+                owner_of(&state, shard.collection, uid)
+                    .map_or(shard, |it| ShardRef { collection: it.id, ..shard })
+            };
+            replicas.into_iter().map(today).chain(files.kept_shards(&state)).collect()
+        };
+        self.part_log.parts().with_files(list).await
     }
 
     /// Returns whether the purges have reached all the data, or all that has one of the `purged` ids if those are given.
@@ -107,7 +122,7 @@ impl Replicas {
         Ok(erased.await? && has_reached_all)
     }
 
-    /// Asks the shards that now have the documents of these for their purges after the position `after`.
+    /// Asks the shards that now have the documents of these for their purges since the pass at the position `after`.
     async fn purges_of(
         &self,
         shards: BTreeSet<ShardRef>,
@@ -117,6 +132,7 @@ impl Replicas {
         let mut purges = Purges::new();
         for kept in shards {
             let Ok(collection) = state.collection_by_id(kept.collection) else { continue };
+            let (own, after) = (purges.entry(kept).or_default(), unseen_after(collection, after));
             for (shard_ref, shard) in
                 collection.shards_overlapping(kept.shard).filter(|it| it.1.last_purge > after)
             {
@@ -126,7 +142,7 @@ impl Replicas {
                     .peers
                     .ask_replicas(shard_ref, shard, read_here, || Request::AllPurges(range))
                     .await?;
-                purges.entry(kept).or_default().append(&mut all);
+                own.append(&mut all);
             }
         }
         Ok(purges)
@@ -170,14 +186,15 @@ impl Replicas {
                     .map(|()| true)
                     .map_err(|error| Error::disk("deleting a dropped replica", &error));
             }
-            let collection = state.collection_by_id(shard.collection).ok().filter(|it| it.uid == listing.uid);
-            if let Some((collection, purges)) = collection.zip(purges.get(&shard)) {
+            let collection = owner_of(state, shard.collection, listing.uid);
+            let purges = collection.and_then(|it| purges.get(&ShardRef { collection: it.id, ..shard }));
+            if let Some((collection, purges)) = collection.zip(purges).filter(|it| !it.1.is_empty()) {
                 let (index, _memory) =
                     self.open_quarantined(folder.to_owned(), collection.schema.clone()).await?;
                 self.erase_from_index(index, purges.clone()).await?;
             }
             match purged {
-                _ if collection.is_some() || listing.files.is_empty() => Ok(true),
+                _ if purges.is_some() || listing.files.is_empty() => Ok(true),
                 Some(ids) => Ok(!self.has_any_of(ids, folder.to_owned()).await?),
                 None => Ok(false),
             }
@@ -230,6 +247,13 @@ impl Replicas {
         };
         self.run_limited(&self.work_limits.checking, 0, open).await
     }
+}
+
+/// The write after which the collection may have purges that a pass at the position `after` didn't see. Nobody can be
+/// asked for those of a closed collection, and they come back under their old numbers.
+fn unseen_after(collection: &Collection, after: Snapshot) -> Snapshot {
+    let was_opened = collection.made_at().0 != collection.id.0 && collection.life.changed_at > after;
+    if was_opened { Snapshot(0) } else { after }
 }
 
 fn require_memory(env: &Env, [held, step]: [u64; 2]) -> Result<()> {

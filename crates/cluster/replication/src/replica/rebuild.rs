@@ -109,7 +109,8 @@ impl ReplicaDriver {
         Ok(best)
     }
 
-    /// For each split of which the node keeps all the children that this shard had, the latest folder of each child.
+    /// For each split of this shard, the latest folder of each child that the node keeps. A child without writes has
+    /// none, so only the hash chain can tell whether they are all.
     async fn folders_of_children(&self, search: &mut Search) -> Result<Vec<Vec<String>>> {
         let ShardRef { collection, shard } = self.replica.shard_ref;
         let cluster_state = self.node.log.cluster_state();
@@ -130,7 +131,7 @@ impl ReplicaDriver {
                 folders.into_iter().max_by_key(|it| (*it == super::folder(child), it.len(), it.clone()));
             splits.entry(count / parents).or_default().extend(latest);
         }
-        splits.retain(|&children, folders| folders.len() == children as usize);
+        splits.retain(|_, folders| !folders.is_empty());
         Ok(splits.into_values().collect())
     }
 

@@ -11,9 +11,10 @@ const PAGE_BYTES: usize = 64 << 20;
 /// Of two histories the one with the greater rank is taken for the later.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
+    /// That of the log which its node followed when it last wrote it.
+    pub lineage: Lineage,
     /// Whether its node was following it, and had not set it aside.
     pub is_in_use: bool,
-    pub lineage: Lineage,
 }
 
 /// The first writes of one history of a shard, from files that have passed their checks.
@@ -135,4 +136,8 @@ pub(super) fn for_each_write(view: &View, mut take: impl FnMut(Snapshot, Vec<Cha
 /// The link of a write that follows `before`.
 pub(super) fn extended(before: ChainLink, number: Snapshot, changes: &[Change]) -> ChainLink {
     ChainLink { number, chain: before.chain.then(number, Digest::of_set(changes.iter().map(Change::digest))) }
+}
+
+pub(super) fn is_erased(change: &Change) -> bool {
+    matches!(change, Change::Erased { .. } | Change::ErasedPatch { .. })
 }

@@ -10,8 +10,7 @@ use tideline_index::View;
 use tideline_model::{Change, Digest, DocId, Document, ErrorCode, Result, Snapshot};
 use tideline_state::ChainLink;
 
-use super::checkpoint::{Checkpoint, Rank};
-use super::is_erased;
+use super::checkpoint::{Checkpoint, Rank, is_erased};
 use super::tries::{KeptTries, are_alike};
 
 /// A write that a commit note confirms, and that no checkpoint holds.
@@ -197,24 +196,33 @@ impl<'a> Histories<'a> {
         self.all.iter().any(|history| self.has_missed_a_purge(history, id))
     }
 
-    /// The checkpoint before a gap may be of any branch, so its purges count only if every history has them.
     fn has_missed_a_purge(&self, history: &History, id: &DocId) -> bool {
-        let is_before_gap = |purge| history.gap.is_some() && !history.noted.contains_key(&purge);
-        self.purges.get(id).into_iter().flatten().any(|&purge| {
-            !history.has(purge) || is_before_gap(purge) && self.all.iter().any(|other| !other.has(purge))
-        })
+        self.purges.get(id).into_iter().flatten().any(|&purge| self.has_missed(history, purge))
     }
 
-    /// Whether the history has purged the id after it parted from each of the others, and is surely the latest. What
-    /// it has of the id then came after their purges too. That is so once an operator has repeated a lost purge.
-    fn has_purged_last(&self, history: &History, id: &DocId) -> bool {
-        let is_earlier =
-            |other: &History| other.rank < history.rank && other.rank.lineage <= history.rank.lineage;
-        let is_last = |&purge: &ChainLink| {
-            let mut others = self.all.iter().filter(|other| other.last != history.last);
-            history.has(purge) && others.all(|other| is_earlier(other) && !other.has(purge))
+    /// The checkpoint before a gap may be of any branch, so its purges count only if every history has them.
+    fn has_missed(&self, history: &History, purge: ChainLink) -> bool {
+        let is_before_gap = history.gap.is_some() && !history.noted.contains_key(&purge);
+        !history.has(purge) || is_before_gap && self.all.iter().any(|other| !other.has(purge))
+    }
+
+    /// Whether the history has missed a purge of the id, and has no later one of its own, as it has once an operator has
+    /// repeated a lost purge.
+    fn may_be_purged_later(&self, history: &History, id: &DocId) -> bool {
+        let Some(purges) = self.purges.get(id) else { return false };
+        let follows = |own: ChainLink, missed: ChainLink| {
+            let is_earlier = |other: &History| other.rank < history.rank && !other.has(own);
+            // A force may bring back what an earlier one lost, so the rank of a lost history proves nothing alone.
+            (history.rank.is_in_use || own.number > missed.number)
+                && self
+                    .all
+                    .iter()
+                    .filter(|other| other.last != history.last && other.has(missed))
+                    .all(is_earlier)
         };
-        history.rank.is_in_use && self.purges.get(id).into_iter().flatten().any(is_last)
+        let repeats =
+            |missed| purges.iter().any(|&own| !self.has_missed(history, own) && follows(own, missed));
+        purges.iter().any(|&purge| self.has_missed(history, purge) && !repeats(purge))
     }
 
     pub fn last_write_to(&self, id: &DocId) -> Option<Snapshot> {
@@ -233,7 +241,7 @@ impl<'a> Histories<'a> {
             if is_replaced {
                 continue;
             }
-            let may_be_purged = self.has_missed_a_purge(history, id) && !self.has_purged_last(history, id);
+            let may_be_purged = self.may_be_purged_later(history, id);
             let version = match history.version_of(id)? {
                 Version::Present(_) if may_be_purged => Version::Purged,
                 version => version,

@@ -8,9 +8,12 @@
 //! changes are applied too, where no confirmed write has come since the part was made. Once the shard has reached
 //! version 5, all the writes that its log had are confirmed. The rest are mostly resends, and replace no confirmed write.
 
+mod bridges;
 mod checkpoint;
+mod evidence;
 mod generations;
 mod histories;
+mod shards;
 mod tries;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,15 +22,17 @@ use std::sync::Arc;
 
 use tideline_index::ShardStore as Index;
 use tideline_model::{
-    Change, CollectionId, CollectionUid, Digest, DocId, Document, Error, Result, ShardId, Snapshot,
+    Change, CollectionId, CollectionUid, Digest, DocId, Document, Error, Lineage, Result, ShardId, Snapshot,
 };
 use tideline_runtime::Disk;
 use tideline_state::{ClusterId, ShardRef};
 
-use self::checkpoint::{Checkpoint, Rank, extended};
-use self::histories::{Histories, NotedWrite, NotedWrites, Version};
+use self::checkpoint::{Checkpoint, Rank, is_erased};
+use self::evidence::{Evidence, Find, Finds, Item};
+use self::generations::Source;
+use self::histories::{Histories, NotedWrites, Version};
 use self::tries::KeptTries;
-use crate::parts::{DecodedContent, KEPT, Note, Record, records_on};
+use crate::parts::{KEPT, records_on};
 use crate::{followed, quarantine};
 
 /// One thing that the data folders say.
@@ -50,6 +55,7 @@ pub enum Doubt {
 /// A collection in the data folders. A log that went back may have given its number to another one too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SalvagedCollection {
+    /// The latest of its numbers. Each opening gives it another.
     pub id: CollectionId,
     pub uid: Option<CollectionUid>,
 }
@@ -67,6 +73,8 @@ pub struct Salvage {
     found: BTreeMap<ShardRef, Vec<Find>>,
     /// The uids that each collection's number goes with.
     uids: BTreeMap<CollectionId, BTreeSet<CollectionUid>>,
+    /// The other way round.
+    numbers: BTreeMap<CollectionUid, BTreeSet<CollectionId>>,
     /// The cluster that the folders name, and the first of them that did.
     cluster: Option<(ClusterId, String)>,
     /// The parts that some folder has together with their notes.
@@ -74,31 +82,6 @@ pub struct Salvage {
     kept_tries: KeptTries,
     /// What could not be read or doesn't fit the rest, and so is missing from the result.
     pub damage: Vec<String>,
-}
-
-/// One thing in a data folder.
-struct Find {
-    folder: Arc<str>,
-    disk: Arc<dyn Disk>,
-    /// It is `None` for data from before version 5.
-    uid: Option<CollectionUid>,
-    rank: Rank,
-    item: Item,
-}
-
-enum Item {
-    Replica(String),
-    Part(Record),
-    Note(Note),
-}
-
-/// All that the folders have of one shard.
-#[derive(Default)]
-struct Evidence {
-    checkpoints: Vec<Checkpoint>,
-    notes: Vec<(Note, Rank)>,
-    /// In the order in which they were found.
-    parts: Vec<DecodedContent>,
 }
 
 /// A change in a part that nothing confirms.
@@ -115,7 +98,10 @@ impl Salvage {
         let mut found = Vec::new();
         for (shard, path) in quarantine::folders(&*disk)? {
             let is_kept = path.ends_with(KEPT) || !quarantine::marked(&*disk, [shard])?.is_empty();
-            let rank = Rank { is_in_use: !is_kept, lineage };
+            // Up to 0.9.0 a marker has no lineage. A force is the usual reason for it.
+            let marked =
+                || quarantine::lineage_of(&*disk, &path).unwrap_or(Lineage(lineage.0.saturating_sub(1)));
+            let rank = Rank { lineage: if is_kept { marked() } else { lineage }, is_in_use: !is_kept };
             match Index::listing_of(disk.clone(), &path) {
                 Ok(listing) if listing.files.is_empty() => {}
                 Ok(listing) => found.push((shard, listing.uid, rank, Item::Replica(path))),
@@ -153,6 +139,7 @@ impl Salvage {
         let folder = Arc::<str>::from(name);
         for (shard, uid, rank, item) in found {
             self.uids.entry(shard.collection).or_default().extend(uid);
+            uid.into_iter().for_each(|uid| _ = self.numbers.entry(uid).or_default().insert(shard.collection));
             let find = Find { folder: folder.clone(), disk: disk.clone(), uid, rank, item };
             self.found.entry(shard).or_default().push(find);
         }
@@ -176,16 +163,27 @@ impl Salvage {
                 collections.entry(self.owner_of(shard.collection, find)).or_default().insert(shard.shard);
             }
         }
-        collections
-            .into_iter()
-            .map(|(collection, shards)| (collection, generations::finest(shards)))
-            .collect()
+        collections.into_iter().map(|(collection, shards)| (collection, shards::finest(shards))).collect()
     }
 
     /// Data from before version 5 goes with the uid that its number has got, unless that has several.
     fn owner_of(&self, id: CollectionId, find: &Find) -> SalvagedCollection {
         let uids = &self.uids[&id];
-        SalvagedCollection { id, uid: find.uid.or(uids.first().copied().filter(|_| uids.len() == 1)) }
+        let uid = find.uid.or(uids.first().copied().filter(|_| uids.len() == 1));
+        SalvagedCollection { id: uid.and_then(|uid| self.numbers[&uid].last().copied()).unwrap_or(id), uid }
+    }
+
+    fn finds_of(&self, collection: SalvagedCollection) -> Finds<'_> {
+        let numbers = collection.uid.map_or([collection.id].into(), |uid| self.numbers[&uid].clone());
+        let mut all = Finds::new();
+        for number in numbers {
+            let [first, last] = [0, u32::MAX].map(|it| ShardRef { collection: number, shard: ShardId(it) });
+            for (shard, finds) in self.found.range(first..=last) {
+                let own = finds.iter().filter(|find| self.owner_of(number, find) == collection);
+                own.for_each(|find| all.entry(shard.shard).or_default().push(find));
+            }
+        }
+        all
     }
 
     /// What all generations of shards say about the documents of one, and the checkpoints that may be another
@@ -196,50 +194,20 @@ impl Salvage {
         shard: ShardId,
         damage: &mut Vec<String>,
     ) -> (Evidence, NotedWrites, Vec<Checkpoint>) {
-        let (mut evidence, mut noted, mut strangers) = (Evidence::default(), NotedWrites::new(), Vec::new());
-        let [first, last] =
-            [0, u32::MAX].map(|it| ShardRef { collection: collection.id, shard: ShardId(it) });
-        let overlapping =
-            self.found.range(first..=last).filter(|it| generations::may_overlap(it.0.shard, shard));
-        for (source, finds) in overlapping.rev() {
-            let finds = finds.iter().filter(|find| self.owner_of(collection.id, find) == collection);
-            let mut own = Evidence::read(finds, damage);
-            strangers.extend(own.take_strangers());
-            let mut continued = BTreeSet::new();
-            if source.shard == shard {
-                noted = own.noted_writes(&self.noted_in_place, &continued, damage);
-                evidence = own;
-                continue;
+        let (finds, mut sources, mut strangers) = (self.finds_of(collection), Vec::new(), Vec::new());
+        for (&source, own) in finds.iter().rev().filter(|it| shards::may_overlap(*it.0, shard)) {
+            let mut evidence = Evidence::read(own, damage);
+            strangers.extend(evidence.take_strangers());
+            let mut noted = evidence.noted_writes(&self.noted_in_place);
+            let bridges = bridges::find(&finds, source, &evidence.loose_ends(&noted), shard);
+            noted.retain(|link, write| !(write.changes.is_empty() && bridges.contains_key(link)));
+            for (link, _) in noted.iter().filter(|(_, write)| write.changes.is_empty()) {
+                damage.push(format!("the part of write {} is on none of these disks", link.number));
             }
-            let has_gap = own.has_gap(&own.noted_writes(&self.noted_in_place, &continued, &mut Vec::new()));
-            if let Some(count) = shard.split_into().filter(|_| has_gap) {
-                let descendants = self.latest_descendants(collection, *source);
-                continued = generations::links_from(descendants, source.shard, count).unwrap_or_default();
-            }
-            let own_noted = own.noted_writes(&self.noted_in_place, &continued, damage);
-            let ancestor = generations::Ancestor { evidence: own, noted: own_noted, continued };
-            evidence.add_share(&mut noted, shard, ancestor, damage);
+            sources.push(Source { shard: source, evidence, noted, bridges });
         }
+        let (evidence, noted) = generations::joined(shard, sources, damage);
         (evidence, noted, strangers)
-    }
-
-    /// What the latest history has of the shards that `ancestor` was split into.
-    fn latest_descendants(
-        &self,
-        collection: SalvagedCollection,
-        ancestor: ShardRef,
-    ) -> impl Iterator<Item = &Find> {
-        let later =
-            self.found.range(ancestor..).take_while(move |it| it.0.collection == collection.id).filter(
-                move |it| {
-                    it.0.shard.split_into() > ancestor.shard.split_into()
-                        && generations::may_overlap(ancestor.shard, it.0.shard)
-                },
-            );
-        let finds =
-            later.flat_map(|it| it.1).filter(move |find| self.owner_of(collection.id, find) == collection);
-        let latest = finds.clone().map(|find| find.rank).max();
-        finds.filter(move |find| Some(find.rank) == latest)
     }
 
     /// Gives `take` all that is left of a shard, and returns its histories, the latest first.
@@ -287,101 +255,6 @@ impl Salvage {
 }
 
 impl Evidence {
-    fn read<'a>(finds: impl Iterator<Item = &'a Find>, damage: &mut Vec<String>) -> Self {
-        let (mut evidence, mut names, mut places) = (Self::default(), BTreeSet::new(), BTreeMap::new());
-        for Find { folder, disk, uid, rank, item } in finds {
-            match item {
-                Item::Replica(path) => {
-                    let (view, path) = (Index::view_of_files(disk.clone(), path), format!("{folder}/{path}"));
-                    match view.and_then(|view| Checkpoint::read(view, path.clone(), *rank, uid.is_some())) {
-                        Ok(checkpoint) => evidence.checkpoints.push(checkpoint),
-                        Err(error) => damage.push(format!("{path}: {error}")),
-                    }
-                }
-                Item::Part(record) if names.contains(&record.name()) => {}
-                Item::Part(record) => match record.read(&**disk).and_then(|part| part.decode()) {
-                    Ok(part) => {
-                        names.insert(record.name());
-                        let place = *places.entry(part.first_name).or_insert(evidence.parts.len());
-                        match evidence.parts.get_mut(place) {
-                            Some(first) => fill_in(
-                                first.shares.iter_mut().flat_map(|share| &mut share.changes),
-                                part.shares.into_iter().flat_map(|share| share.changes),
-                            ),
-                            None => evidence.parts.push(part),
-                        }
-                    }
-                    Err(error) => damage.push(format!("{folder}: {error}")),
-                },
-                Item::Note(note) => evidence.notes.push((*note, *rank)),
-            }
-        }
-        evidence
-    }
-
-    /// Takes out the checkpoints from before version 5 that have no write in common with the others. Of those, one
-    /// that was set aside is the one to keep, since the cluster still serves the other.
-    fn take_strangers(&mut self) -> Vec<Checkpoint> {
-        let main =
-            self.checkpoints.iter().max_by_key(|it| (it.has_uid, std::cmp::Reverse(it.rank), it.last()));
-        let first = main.map(Checkpoint::first);
-        self.checkpoints.extract_if(.., |it| !it.has_uid && Some(it.first()) != first).collect()
-    }
-
-    /// The writes that notes confirm and no checkpoint holds. A part of a restore has several.
-    fn noted_writes(
-        &self,
-        noted_in_place: &BTreeSet<Digest>,
-        in_descendants: &BTreeSet<tideline_state::ChainLink>,
-        damage: &mut Vec<String>,
-    ) -> NotedWrites {
-        let parts = BTreeMap::from_iter(self.parts.iter().map(|part| (part.first_name, part)));
-        let mut notes = Vec::from_iter(self.notes.iter().filter(|(note, _)| !self.has_saved(note.write)));
-        notes.retain(|(note, _)| !in_descendants.contains(&note.write));
-        notes.sort_by_key(|(note, rank)| std::cmp::Reverse((parts.contains_key(&note.part), *rank)));
-        let mut writes = NotedWrites::new();
-        for &(note, rank) in notes {
-            if writes.contains_key(&note.write) {
-                continue;
-            }
-            let (mut after, is_beside_note) = (note.after, noted_in_place.contains(&note.part));
-            for share in parts.get(&note.part).into_iter().flat_map(|part| &part.shares) {
-                let link = extended(after, share.restores.unwrap_or(note.write).number, &share.changes);
-                if !self.has_saved(link) {
-                    writes.insert(
-                        link,
-                        NotedWrite {
-                            after,
-                            part: note.part,
-                            changes: share.changes.clone(),
-                            rank,
-                            is_beside_note,
-                        },
-                    );
-                }
-                after = link;
-            }
-            if after != note.write {
-                damage.push(format!("the part of write {} is on none of these disks", note.write.number));
-                writes.insert(
-                    note.write,
-                    NotedWrite {
-                        after: note.after,
-                        part: note.part,
-                        changes: Vec::new(),
-                        rank,
-                        is_beside_note,
-                    },
-                );
-            }
-        }
-        writes
-    }
-
-    fn has_saved(&self, link: tideline_state::ChainLink) -> bool {
-        self.checkpoints.iter().any(|checkpoint| checkpoint.has(link))
-    }
-
     /// The changes of the parts that neither a checkpoint nor a note names, in the order in which the parts were made.
     /// An id whose changes may all hold purged content has an empty list.
     fn unconfirmed(&self, histories: &Histories, noted: &NotedWrites) -> BTreeMap<DocId, Vec<Unconfirmed>> {
@@ -452,22 +325,4 @@ fn findings_of(
     }
     findings.extend(document.map(Salvaged::Document));
     Ok(findings)
-}
-
-/// Takes from another copy of a part what is erased in this one. A node that lacks a part's note can't tell that it
-/// came after a purge, and erases more than it need. The histories know which purges count.
-///
-/// The copies may differ in their order, since a part stores its patches apart and an erased patch is no longer one.
-fn fill_in<'a>(changes: impl Iterator<Item = &'a mut Change>, copy: impl IntoIterator<Item = Change>) {
-    let whole = copy.into_iter().filter(|change| !is_erased(change));
-    let whole = BTreeMap::from_iter(whole.map(|change| (change.digest(), change)));
-    for change in changes.filter(|change| is_erased(change)) {
-        if let Some(other) = whole.get(&change.digest()) {
-            *change = other.clone();
-        }
-    }
-}
-
-fn is_erased(change: &Change) -> bool {
-    matches!(change, Change::Erased { .. } | Change::ErasedPatch { .. })
 }

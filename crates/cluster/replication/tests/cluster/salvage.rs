@@ -1,5 +1,7 @@
 //! Documents that are read from the disks of stopped nodes, without the log.
 
+mod stories;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;

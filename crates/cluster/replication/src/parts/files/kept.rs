@@ -8,10 +8,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 
-use tideline_model::{Digest, DocId, Error, ErrorCode, Result, Snapshot};
+use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Error, ErrorCode, Result, Snapshot};
 use tideline_runtime::{Disk, Memory, Purpose};
-use tideline_state::{ClusterState, LeaderEpoch, ShardRef};
+use tideline_state::{ClusterState, Collection, LeaderEpoch, ShardRef};
 
 use super::records::{HEADER_BYTES, Scanned, header, is_intact_on_device, scan};
 use super::{Entry, FOLDER, KEPT, PartFiles, path_of};
@@ -27,7 +28,8 @@ pub(super) const DRAFT: &str = "draft";
 /// Erasing from a part holds its bytes and its changes, both as they were and as they become.
 const COPIES_OF_A_PART: u64 = 4;
 
-/// For some shards, the number of the last purge of each of some ids.
+/// For some shards, under the numbers that their collections have today, the number of the last purge of each of
+/// some ids.
 pub(crate) type Purges = BTreeMap<ShardRef, BTreeMap<DocId, Snapshot>>;
 
 /// What becomes of a record when its file is rewritten.
@@ -37,6 +39,16 @@ enum Fate {
     OutOfReach,
     Loses(BTreeSet<DocId>),
     Goes,
+}
+
+/// The collection that kept data with this number and uid is of, if it has replicas. An opening changes the number.
+pub(crate) fn owner_of(
+    state: &ClusterState,
+    number: CollectionId,
+    uid: Option<CollectionUid>,
+) -> Option<&Arc<Collection>> {
+    let by_number = state.collection_by_id(number).ok().filter(|it| it.uid == uid);
+    by_number.or_else(|| uid.and_then(|_| state.collections().find(|it| it.uid == uid)))
 }
 
 pub(super) fn kept_path_of(number: u64) -> String {
@@ -111,8 +123,26 @@ impl PartFiles {
         self.replace_kept(UNCONFIRMED, earlier.into_iter().chain(wanted).map(read))
     }
 
-    pub fn kept_shards(&self) -> BTreeSet<ShardRef> {
-        self.catalog.lock().kept.values().map(|entry| entry.shard).collect()
+    /// The shards of the kept parts, under the numbers that their collections have today. If the log doesn't know a
+    /// number, the smallest record with it in each file says whose it was.
+    pub fn kept_shards(&self, state: &ClusterState) -> BTreeSet<ShardRef> {
+        let mut records =
+            Vec::from_iter(self.catalog.lock().kept.iter().map(|(&name, &entry)| (name, entry)));
+        records.sort_by_key(|(_, entry)| (!entry.is_note, entry.length));
+        let (mut shards, mut numbers) = (BTreeSet::new(), BTreeMap::new());
+        for (name, entry @ Entry { file, shard, .. }) in records {
+            let number = shard.collection;
+            if state.collection_by_id(number).is_err()
+                && !numbers.contains_key(&(file, number))
+                && let Ok(Some(record)) = self.read_from(&kept_path_of(file), name, entry)
+            {
+                let noted = Note::in_record(name, &record.bytes).map(|note| note.uid);
+                let owner = owner_of(state, number, noted.or_else(|| record.decode().ok()?.uid));
+                numbers.insert((file, number), owner.map_or(number, |it| it.id));
+            }
+            shards.insert(ShardRef { collection: *numbers.get(&(file, number)).unwrap_or(&number), ..shard });
+        }
+        shards
     }
 
     /// Rewrites the kept files without dropped collections, and the content that these purges erase.
@@ -220,14 +250,16 @@ impl PartFiles {
         }
         let changes = part.shares.iter().flat_map(|share| &share.changes);
         let mut with_content = changes.filter(|it| it.document().is_some() || it.patch().is_some());
-        if !collection.is_some_and(|it| entry.file == UNCONFIRMED || it.uid == uid) {
+        let owner = collection.filter(|_| entry.file == UNCONFIRMED);
+        let owner = owner.or_else(|| owner_of(state, entry.shard.collection, uid));
+        let Some(purges) = owner.and_then(|it| purges.get(&ShardRef { collection: it.id, ..entry.shard }))
+        else {
             let is_suspect = with_content.any(|change| may_be_purged(change.id()));
             return Ok(if is_suspect { Fate::OutOfReach } else { Fate::Stays });
-        }
+        };
         // A part without a note may be an old write that a client sent again after the purge.
         let spared_through = noted.map_or(Snapshot(0), |&(_, through)| through);
-        let is_purged =
-            |id: &&DocId| purges.get(&entry.shard).and_then(|it| it.get(id)) > Some(&spared_through);
+        let is_purged = |id: &&DocId| purges.get(id) > Some(&spared_through);
         let ids = BTreeSet::from_iter(with_content.map(|change| change.id()).filter(is_purged).cloned());
         Ok(if ids.is_empty() { Fate::Stays } else { Fate::Loses(ids) })
     }
