@@ -303,7 +303,7 @@ impl Node {
     }
 
     /// Removes a node for good, and returns once it has lost its vote, so that it may be stopped. This is
-    /// refused while the node holds a replica, or if the other voters could not go on without it.
+    /// refused while the node holds a replica or runs with quarantined files, or if the other voters could not go on without it.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
         if self.log.is_dismissed() && name == self.log.name() {
             let me = self.log.router().network().me();
@@ -325,7 +325,16 @@ impl Node {
             }
             node => node?,
         };
-        self.log.cluster_state().require_removable(node)?;
+        let cluster_state = self.log.cluster_state();
+        cluster_state.require_removable(node)?;
+        // A machine that is gone for good can delete nothing, and must still be removable.
+        if cluster_state.node(node).is_some_and(|it| it.keeps_unexplained) && self.log.seems_alive(node) {
+            let message = format!(
+                "node {name} keeps quarantined files, which no purge would reach any more: salvage what you need and \
+                 delete them, as \"Data that the log doesn't explain\" in the runbook says"
+            );
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
         let LogStatus { voters, silent, .. } = self.log.status();
         let others = voters.iter().filter(|&&id| id != node && !silent.contains(&id)).count();
         if voters.contains(&node) && 2 * others < voters.len() {

@@ -174,8 +174,9 @@ impl Output {
     }
 }
 
+/// As numbers, the vectors of a document with many passages would make a longer line than `import` takes.
 fn body(document: Document) -> DocumentBody {
-    DocumentBody::new(document, Vector::Numbers)
+    DocumentBody::new(document, Vector::Packed)
 }
 
 /// The write that would make this change again, if a write can.
