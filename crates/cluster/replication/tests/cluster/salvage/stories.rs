@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{CHECKPOINT_AGE, cluster, salvage_each, upsert};
 use crate::harness::{Cluster, SPARE, VOTER, until};
+use crate::kept::has;
 use crate::unexplained::contents;
 
 const IDS: u64 = 8;
@@ -144,8 +145,6 @@ impl Story {
         let close = LifeStep::Close { archive: "cold".into(), chain: cases.chain, backup: None, holds: None };
         self.take_step(LifeStep::BeginClosing).await;
         self.take_step(close).await;
-        // A log from before would place the collection on replicas that are gone.
-        self.old_log = None;
         archive.into_iter().collect()
     }
 
@@ -217,11 +216,17 @@ impl Story {
     }
 
     fn check(&self) {
+        self.check_unless_purged(&BTreeSet::new());
+    }
+
+    /// What followed a lost purge may be withheld until that is repeated.
+    fn check_unless_purged(&self, lost_purges: &BTreeSet<DocId>) {
         let (mut outputs, damage) = salvage_each(&self.disks());
         assert_eq!((outputs.len(), damage), (1, Vec::new()));
         let output = outputs.remove(0);
         let expected = (0..IDS).map(id).filter_map(|id| Some((id.clone(), self.versions_of(&id).remove(0)?)));
-        assert_eq!(output.documents, expected.collect());
+        let is_due = |(id, _): &(DocId, _)| !lost_purges.contains(id) || output.documents.contains_key(id);
+        assert_eq!(output.documents, expected.filter(is_due).collect());
         for (id, doubt) in &output.doubts {
             let printed = match doubt {
                 Doubt::Forked(others) => {
@@ -354,8 +359,8 @@ async fn a_purge_reaches_the_quarantine_after_an_opening() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_purge_that_a_node_missed_before_a_closing_reaches_its_quarantine_after_the_opening() {
+/// Also returns the archive.
+async fn closed_after_a_purge_that_a_quarantine_missed() -> (Story, Vec<(Snapshot, Write)>) {
     let mut story = Story::begin(2).await;
     story.copy_log();
     story.write(0..IDS).await;
@@ -365,9 +370,22 @@ async fn a_purge_that_a_node_missed_before_a_closing_reaches_its_quarantine_afte
     let archive = story.close().await;
     story.revive().await;
     sleep(CHECKPOINT_AGE).await;
+    (story, archive)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_that_a_node_missed_before_a_closing_reaches_its_quarantine_after_the_opening() {
+    let (mut story, archive) = closed_after_a_purge_that_a_quarantine_missed().await;
     story.open(archive).await;
     sleep(CHECKPOINT_AGE).await;
     story.check_erasure().await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_purge_that_a_node_missed_reaches_its_quarantine_while_the_collection_is_closed() {
+    let (story, _) = closed_after_a_purge_that_a_quarantine_missed().await;
+    assert!(!has(&story.cluster.node(3).disk, story.purged.first().unwrap()), "a known issue");
 }
 
 #[tokio::test(start_paused = true)]
@@ -420,10 +438,18 @@ async fn random_story(seed: u64) {
             2 if story.dead.is_none() => story.end_split().await,
             3 | 4 if story.dead.is_none() => story.kill(1 + roll(3) as u32),
             3 => story.revive().await,
-            5 if is_whole => story.reopen().await,
+            5 if is_whole => {
+                story.reopen().await;
+                story.old_log.take_if(|_| roll(3) > 0);
+            }
             6..9 if story.old_log.is_none() => story.copy_log(),
             6..9 if story.histories.len() <= 3 => {
                 let lost_purges = story.force().await;
+                story.check_unless_purged(&lost_purges);
+                if story.cluster.collection("cases").id != cases.id {
+                    // The log has lost an opening, and places the collection on replicas that are gone.
+                    return;
+                }
                 // A shard may wait for the dead node's copy.
                 if timeout(CHECKPOINT_AGE, story.cluster.await_ready()).await.is_err() {
                     story.revive().await;
@@ -444,4 +470,8 @@ async fn random_story(seed: u64) {
         }
         story.check();
     }
+    story.revive().await;
+    story.end_split().await;
+    story.check_erasure().await;
+    story.check();
 }
