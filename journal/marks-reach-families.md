@@ -1,5 +1,7 @@
 # A mark of privilege reaches the family
 
+This is the design of 0.9.0. [One judge](one-judge.md) has since replaced its two routes.
+
 An export or a package stops at a document whose relative is marked, whether or not the search finds that relative. Withholding the relative, alone or with its family, or waiving the mark, lets it go on.
 The receipts of a ranking that keeps documents back are not written beside the export.
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect
 
-from browsing import search, settled, shown
+from browsing import downloaded, search, settled, shown
 from test_console import visit  # noqa: F401
 from test_export_safety import collection_of, column, refusal
 
@@ -165,3 +165,13 @@ def test_the_pages_fit_their_windows(visit, cluster):  # noqa: F811
         page.get_by_role("link", name=name).click()
         settled(page)
         assert page.evaluate("document.documentElement.scrollWidth") <= 375, name
+
+
+def test_a_load_file_changes_no_carriage_return_of_a_value_unasked(visit, cluster):  # noqa: F811
+    page = visit(cluster, collection_of(cluster, {"title": "keyword"}, {"title": "a\rb", "text": "c\r\nd"}))
+    page.click("#export")
+    page.click("#export-formats:not([inert]) #export-dat")
+    expect(page.locator("#search-error")).to_contain_text("the title of a has ®, a carriage return")
+    page.click("#export")
+    page.uncheck("#export-fields [value=title]")
+    assert "c®d" in Path(downloaded(page, "#export-formats:not([inert]) #export-dat", ".dat")).read_text()

@@ -477,6 +477,7 @@ def test_a_reviewer_exports_families_and_an_old_snapshot_beside_a_colleagues_mar
 
     with Proxy(cluster, hide_after_the_first_page) as proxy:
         export = ["export", "families", "--match=w0", "--page-size=2", "--url", proxy.url, "-o", "out.jsonl"]
+        export.append("--ignore-hidden-relatives")
         assert exported("--families=family") == "23456"
         cluster.run("backup", "families", "--archive", "archive")
         assert "VERIFIED" in cluster.run(

@@ -96,6 +96,36 @@ def test_a_purge_stops_its_own_family_and_no_other(cluster, by, family, kinds):
     assert b"secretword" not in all_bytes(package)
 
 
+@pytest.mark.parametrize("by", ["prodbegattach", "beg_family", "attachbeg", "family_group"])
+def test_the_usual_names_of_a_family_need_no_flag(cluster, by):
+    cases = volume(cluster, by)
+    mark(cases, "a")
+    assert "relatives that are marked" in refusal(cluster, cases, *FIND)
+    purge(cases, "a")
+    assert "--released 'a'" in refusal(cluster, cases, *FIND)
+
+
+@pytest.mark.parametrize("cluster_by", ["matter", None])
+def test_a_purged_documents_family_outlasts_a_split_and_a_restore(cluster, cluster_by):
+    records = [{"family": family, "matter": "acme", "text": "annex"} for family in ["F-1", "F-1", "F-2"]]
+    kinds = {"matter": "keyword", "family": "keyword"}
+    cases = collection_of(cluster, kinds, *records, cluster_by=cluster_by, shards=1)
+    cluster.run("backup", cases.name, "--archive=archive")
+    purge(cases, "a")
+    cluster.run("collection", "split", cases.name, "2")
+    assert "--released 'a'" in refusal(cluster, cases)
+    cluster.run("backup", cases.name, "--archive=archive")
+    cluster.client().drop_collection(cases.name)
+    cluster.run("restore", cases.name, "--archive=archive")
+    assert "--released 'a'" in refusal(cluster, cases)
+    assert written(cluster, cases, "--where=family=F-2") == ["c"]
+
+
+def test_a_wrong_name_gets_a_plain_answer(cluster):
+    assert "one at a time" in cluster.refuse("export", "acme,bolt", "-o", "out.csv")
+    assert "there is no absent" in cluster.refuse("verify", "absent", "--export=out.csv")
+
+
 def test_a_purge_in_another_matter_stops_no_family_of_the_same_name(cluster):
     cases = volume(cluster, value="a")
     cases.write([{"id": "x", "matter": "bolt", "family": "a"}])
@@ -158,7 +188,7 @@ def test_a_family_that_only_a_flag_names_counts_for_deleted_members_and_term_rep
     assert "such as a" in refusal(cluster, cases, *FIND, "--families=volume")
 
 
-@pytest.mark.parametrize("by, scope", [("volume", "bolt"), ("prodbegattach", "acme")])
+@pytest.mark.parametrize("by, scope", [("volume", "bolt"), ("parent_bates", "acme")])
 def test_families_are_not_withheld_by_an_attribute_that_only_other_documents_have(cluster, by, scope):
     cases = volume(cluster, by, privileged="boolean", family="keyword")
     cases.write([{"id": "mail", "matter": scope, "family": "mail"}])

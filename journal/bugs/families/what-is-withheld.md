@@ -9,6 +9,7 @@
 3. Hash chains and digests confirmed guesses. Chains are [masked](../../masked-chains.md), and new versions are [salted](../access/leaks-that-were-weighed.md).
 4. Scores told how many hidden documents hold a word. A key with a filter is scored by [what it sees](../../statistics-of-the-visible.md).
 5. Two grants could be chained by a tag. [The second step is refused](../../self-admission.md), and an admin declares [a hand-over](../access/bug-own-tag-keeps-a-document-readable.md).
+6. Three clients assembled a verdict from two partial lists, and took filters for consent. [One route](../../one-judge.md) now decides, and a brute force checks it.
 
 ## Open
 

@@ -163,7 +163,9 @@ function loadFile(hits, content) {
   const rows = documentRows(hits, content);
   const field = (value, column, [id]) => {
     const text = Array.isArray(value) ? joined(value) : String(value);
-    if (!content.mayChange && /[®\x14\r]/.test(text)) {
+    // A text may end its lines in any way, but another value would be changed.
+    const changed = content.hasText && column === rows[0].length - 1 ? /[®\x14]/ : /[®\x14\r]/;
+    if (!content.mayChange && changed.test(text)) {
       throw new Error(`Nothing was exported, because the ${rows[0][column]} of ${id} has ®, a carriage return or the byte 0x14, which a load file can't hold. Choose another format, or let the load file change them.`);
     }
     // The format has no escapes, so a separator within a value becomes a blank.

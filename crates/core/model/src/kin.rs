@@ -121,7 +121,15 @@ mod tests {
 
     #[test]
     fn identifiers_are_kept_and_words_are_not() {
-        let families = ["family", "Family ID", "begattach", "begin_attach", "group_identifier"];
+        let families = [
+            "family",
+            "Family ID",
+            "begattach",
+            "begin_attach",
+            "group_identifier",
+            "prod_beg_family",
+            "attachbeg",
+        ];
         let others = ["message_id", "ProdBegAttach", "parent_bates", "attach_range", "family_group"];
         assert!(families.into_iter().chain(others).all(Kin::is_kept));
         let words =

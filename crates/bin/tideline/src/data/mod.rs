@@ -19,7 +19,7 @@ mod terms;
 mod values;
 mod window;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tideline_api::{
     EmbedRequest, KeyBody, LoadRequest, LoadResponse, SearchRequest, SearchResponse, TextRole, Vector,
     VersionsRequest, VersionsResponse,
@@ -88,6 +88,10 @@ fn schema_of(collection: CollectionBody) -> (String, Schema) {
 
 impl Remote {
     async fn open(connection: &ConnectionArguments, name: &str) -> Result<Self> {
+        ensure!(
+            !name.contains([',', '*']),
+            "{name} names several collections, and this command takes one at a time"
+        );
         let absent =
             || format!("there is no collection named {name}; `tideline collection` has `list` and `create`");
         Self::find(connection, name).await?.with_context(absent)

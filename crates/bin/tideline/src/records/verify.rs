@@ -58,6 +58,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             trusted,
         ),
         None => {
+            ensure!(path.exists(), "there is no {}", path.display());
             ensure!(export.is_none(), "--export needs the folder of a package, or receipts and --archive");
             let production = check_export(&path, trusted).context("NOT VERIFIED")?;
             write!(stdout(), "{production}")?;

@@ -14,6 +14,8 @@ use crate::{DocId, Document, Held, Pacer, Result, Schema, Snapshot, Value};
 const ENTRY_EFFORT: usize = 300;
 /// Likewise of looking for a word in one byte.
 const READING_EFFORT: usize = 100;
+/// And of validating one byte of a filter.
+const VALIDATING_EFFORT: usize = 5;
 
 /// One question about documents that leave. Hear the documents first, and then their relatives.
 pub struct Hearing {
@@ -215,6 +217,7 @@ impl Hearing {
         self.pace.spend(ENTRY_EFFORT * (1 + sighting.marks.len() * self.leaving.waivers.marks.len())).await;
         let marks = Vec::from_iter(sighting.marks.iter().filter(|mark| !self.is_waived(mark, id)));
         for filter in self.leaving.waivers.alone.iter().filter(|_| !marks.is_empty()) {
+            self.pace.spend(ENTRY_EFFORT + filter.filter().value_bytes() * VALIDATING_EFFORT).await;
             let filter = filter.validate(&self.query.schema)?;
             // A condition that a blank document meets names nothing.
             if filter.allows(&Document::default(), &mut self.pace).await? {

@@ -14,7 +14,12 @@ fn tests_privilege(clause: &Filter) -> bool {
         Filter::In { attribute, .. } if attribute == Filter::ID => false,
         Filter::In { attribute, values } => {
             mentions_privilege(attribute)
-                || values.iter().take(MOST_VALUES).flat_map(texts).any(|it| mentions_privilege(&it))
+                || values
+                    .iter()
+                    .take(MOST_VALUES)
+                    .filter(|it| it.bytes() <= LONGEST_TAG_BYTES)
+                    .flat_map(texts)
+                    .any(|it| mentions_privilege(&it))
         }
         Filter::Like { attribute, pattern } | Filter::LikeAsWritten { attribute, pattern } => {
             mentions_privilege(attribute) || mentions_privilege(pattern)
@@ -27,8 +32,9 @@ fn tests_privilege(clause: &Filter) -> bool {
     }
 }
 
-/// A longer list is no choice among tags.
+/// A longer list is no choice among tags, and a longer value is no tag.
 const MOST_VALUES: usize = 256;
+const LONGEST_TAG_BYTES: usize = 128;
 
 fn names_privilege(expression: &Match) -> bool {
     match expression {

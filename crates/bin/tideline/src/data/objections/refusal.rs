@@ -115,7 +115,7 @@ impl Reason {
                 naming("--unrelated", &self.holders)
             ),
             Cause::Unseen | Cause::Changed => format!(
-                "it can't be told whether documents were marked that have since been purged or hidden from this key ({holders}). \
+                "it can't be told whether documents were marked that have been purged or hidden from this key meanwhile ({holders}). \
                  Begin again at the newest snapshot"
             ),
             Cause::UnseenRelative => format!(
