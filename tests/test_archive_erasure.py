@@ -45,7 +45,7 @@ def test_backups_fail_while_a_dropped_collection_has_purged_content(lone_node, h
     late.purge("a")
     timely.write("b")
     for case in (late, timely):
-        case.ok("DELETE", "")
+        case.drop()
     if not has_manifest:
         newest_record(late.folder).unlink()
     live.write("b", "news")
@@ -56,7 +56,7 @@ def test_backups_fail_while_a_dropped_collection_has_purged_content(lone_node, h
         lone_node.run("restore", late.name, "--archive", "archive")
         late.purge("a")
         late.backup()
-        late.ok("DELETE", "")
+        late.drop()
     else:
         shutil.rmtree(late.folder)
     lone_node.run(*backup)
@@ -140,7 +140,7 @@ def test_a_restore_and_a_write_do_not_silence_a_purge_that_the_archive_lacks(lon
     case.backup()
     case.purge("a", "a2")
     case.purge("a3")
-    case.ok("DELETE", "")
+    case.drop()
     for repeated in [[], ["b"], ["a3"], ["a"], ["a2", "c"]]:
         assert lone_node.refuse(*backup).strip().endswith(f"dropped ones: {case.name}")
         lone_node.run("restore", case.name, "--archive", "archive")
@@ -149,7 +149,7 @@ def test_a_restore_and_a_write_do_not_silence_a_purge_that_the_archive_lacks(lon
             case.purge(*repeated)
         said = lone_node.spawn(*backup).communicate()[1]
         assert ("has undone the purge" in said) == ("secret" in case.archived_text())
-        case.ok("DELETE", "")
+        case.drop()
     lone_node.run(*backup)
     assert "secret" not in case.archived_text()
 
@@ -162,7 +162,7 @@ def test_a_purge_that_is_repeated_for_each_of_several_archives_ends_their_failur
         for ids in purges:
             case.purge(*ids)
         case.backup(archive)
-        case.ok("DELETE", "")
+        case.drop()
         return [it for it in archives if lone_node.spawn("backup", "--archive", it).wait() != 0]
 
     for name in "abc":
@@ -170,7 +170,7 @@ def test_a_purge_that_is_repeated_for_each_of_several_archives_ends_their_failur
     for archive in archives:
         case.backup(archive)
     case.purge("a", "b")
-    case.ok("DELETE", "")
+    case.drop()
     assert repeat("archive", "ab") == ["offsite", "vault"]
     assert repeat("offsite", "a") == ["offsite", "vault"]
     assert repeat("vault", "b", "a", "a") == ["offsite"]
@@ -224,3 +224,23 @@ def test_many_other_purges_do_not_silence_one_that_a_restore_has_undone(cluster)
     for batch in range(17):
         case.purge(*(f"{batch}-{number}" for number in range(256)))
     assert "has undone the purge" in cluster.spawn("backup", case.name, "--archive=archive").communicate()[1]
+
+
+@pytest.mark.parametrize("way_out", ["a backup", "the flag", "the argument"])
+def test_a_drop_waits_for_the_backup_of_a_purge(cluster, way_out):
+    never_backed_up, case = Case(cluster), Case(cluster)
+    case.write("a", "secret")
+    case.backup()
+    for it in (never_backed_up, case):
+        it.purge("a")
+    never_backed_up.ok("DELETE", "")
+    drop = ["collection", "drop", case.name, "--yes"]
+    assert "Back it up first" in cluster.refuse(*drop)
+    if way_out == "the argument":
+        cluster.client().drop_collection(case.name, keep_purged_in_archives=True)
+    elif way_out == "the flag":
+        cluster.run(*drop, "--keep-purged-in-archives")
+    else:
+        case.backup()
+        cluster.run(*drop)
+    assert (case.found(), "secret" in case.archived_text()) == ("not_found", way_out != "a backup")

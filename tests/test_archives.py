@@ -55,8 +55,12 @@ class Case:
         words = [PROGRAM, "backup", self.name, "--archive", "archive", "--url", proxy.url, *flags]
         return subprocess.run(words, capture_output=True, text=True, timeout=TIMEOUT_S)
 
+    def drop(self):
+        """Even if its archives lack a purge."""
+        self.ok("DELETE", "?keep_purged_in_archives=true")
+
     def drop_and_restore(self, archive="archive"):
-        self.ok("DELETE", "")
+        self.drop()
         self.cluster.run("restore", self.name, "--archive", archive)
 
     def runs(self):

@@ -157,7 +157,7 @@ def test_a_node_opens_no_restore_with_an_erasure_that_no_purge_explains(case, ba
     seal = case.ok("GET", "/seal")
     case.purge("a")
     writes = case.ok("GET", f"/history?after=0&through={seal['last_write']}")["writes"]
-    case.ok("DELETE", "")
+    case.drop()
     case.ok("PUT", "/restore", {"seal": seal})
     if batches == 2:
         case.ok("POST", "/restore", {"writes": writes[:1], "chain": early["chain"]})

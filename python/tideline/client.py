@@ -7,7 +7,7 @@ from datetime import datetime
 from functools import partial
 from typing import Any, Literal, Self
 
-from ._paths import named, path_of
+from ._paths import named, path_of, query_of
 from ._transport import Transport, given
 from .collection import AsyncCollection, AttributeKind
 from .reports import Explanation, TermReport
@@ -106,9 +106,13 @@ class Calls:
     async def collections(self) -> list[dict[str, Any]]:
         return list((await self._transport.read("GET", path_of("collections")))["collections"])
 
-    async def drop_collection(self, name: str) -> None:
-        """Never sent twice: the second might drop a new collection of the same name."""
-        await self._transport.perform("DELETE", path_of("collections", name))
+    async def drop_collection(self, name: str, *, keep_purged_in_archives: bool = False) -> None:
+        """Never sent twice: the second might drop a new collection of the same name.
+
+        It is a `Conflict` if no backup has followed the last purge, unless `keep_purged_in_archives`.
+        """
+        query = query_of(keep_purged_in_archives="true") if keep_purged_in_archives else ""
+        await self._transport.perform("DELETE", path_of("collections", name) + query)
 
     async def rerun(self, receipt: Receipt, *, timeout_ms: int | None = None) -> Answer:
         """The answer that came with `receipt`, computed again and checked against it."""

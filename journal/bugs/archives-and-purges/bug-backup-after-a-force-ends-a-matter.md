@@ -9,3 +9,5 @@
 **Fix.** Endings and keys go through [one decision](../../whose-backup-it-is.md) too. It refuses a record whose writes, holds or drop the log doesn't have.
 
 **Test.** `test_a_backup_after_a_force_leaves_all_that_the_log_has_lost`.
+
+The script that first showed the lost drop counted the files `ending-*`. Its rerun reads the ending from the newest record instead.

@@ -11,7 +11,7 @@ From cluster version 6 on, a drop leaves the collection's seals, last write, set
 after those of the live collections, and `verify` accepts a backup that any history of its name confirms.
 
 Keeping the seals of restored collections too was tried, and undone. A model that tested it restored a forgery by mistake, backed it up and dropped it, and every later list confirmed it.
-The log can't tell that from an honest restore, so such a drop leaves nothing, and the backups since its restore stay `undecided` (`test_a_backup_of_a_restored_collection_verifies_after_its_drop`, expected to fail).
+The log can't tell that from an honest restore, so such a drop leaves nothing, and the backups since its restore stay `undecided`.
 
 **Test.** `an_honest_backup_of_writes_that_are_gone_verifies_and_a_forged_one_does_not`.
 
@@ -19,4 +19,5 @@ The log can't tell that from an honest restore, so such a drop leaves nothing, a
 if it is not among its collection's last 4,096, or once later drops have left about 60,000 seals. The list from before the drop decides those.
 
 **One restore can be told from a forgery.** If the archive ends with the very write, chain, settings and secret that an earlier drop in this cluster has left, and claims no later snapshot, it is honest. From version 7 on such a collection's drop keeps its seals too.
-An earlier backup can't be trusted that way: a thief could reseal it with a later `through`, and so deny the writes in between, of which the drop has no record. That case of the test is still expected to fail.
+An earlier backup needs more care: a thief could reseal it with a later `through`, and so deny the writes in between. From version 8 on its drop keeps its seals too, if the earlier drop has left that very
+write among its own, and counts the snapshots between that write and `through` as lost (`test_a_backup_of_a_restored_collection_verifies_after_its_drop`). Another cluster's archive still can't be told from a forgery.

@@ -9,3 +9,5 @@
 **Fix.** `close` asks, and so does each backup, of those closed collections whose names have had a drop.
 
 **Test.** `test_backups_go_on_naming_an_undone_purge_after_a_closing`.
+
+In its rerun, the script that first showed it drops the matter with `--keep-purged-in-archives`.

@@ -9,3 +9,5 @@
 **Fix.** It fails, unless it is given `--allow-outdated`.
 
 **Test.** `test_a_damaged_ending_stops_a_restore_by_name`.
+
+The script that first showed it damaged the file `ending-*`. Its rerun changes a byte of the ending within the newest record instead.

@@ -19,6 +19,15 @@ impl Client {
         self.rerun_as(receipt).await
     }
 
+    /// Like [`Self::drop_collection`], even if no backup has followed its last purge.
+    pub async fn drop_keeping_purged_in_archives(&self, name: &str) -> Result<()> {
+        perform(
+            self.request(Method::DELETE, &["v1", "collections", name])
+                .query(&[("keep_purged_in_archives", true)]),
+        )
+        .await
+    }
+
     /// Reruns a search or a report.
     pub async fn rerun_any(&self, receipt: &Receipt) -> Result<RerunResponse> {
         self.rerun_as(receipt).await

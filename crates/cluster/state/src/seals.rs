@@ -42,6 +42,12 @@ impl Collection {
         if was_restored_before_version_4 { Some(origin.through) } else { origin.vague_through }
     }
 
+    /// Its last purge, if this cluster has backed it up before that and never since.
+    pub fn purge_after_last_seal(&self) -> Option<Snapshot> {
+        let last_seal = self.sealed.last()?;
+        Some(self.last_purge()).filter(|&purge| purge > last_seal.number)
+    }
+
     /// Up to this write it may have been sealed without a record, by an earlier release or in another cluster.
     pub fn unrecorded_seals_through(&self) -> Snapshot {
         self.origin

@@ -5,17 +5,19 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
+use serde::Deserialize;
 use tideline_api::{
     AddAttributes, CollectionBody, CollectionList, CollectionSettings, CollectionState, Done, RaiseReplicas,
     Secret, TextRole, parse,
 };
 use tideline_model::{Dated, Error, ErrorCode, Result, Schema, Sent};
 use tideline_state::{ClusterState, Collection, CollectionSpec, Stage};
+use utoipa::IntoParams;
 
 use super::Shared;
 use crate::App;
 use crate::auth::Caller;
-use crate::extract::Path;
+use crate::extract::{Path, QueryString};
 use crate::reply::{HandlerResult, json, list_to_json};
 
 const MAX_NAME_BYTES: usize = 128;
@@ -140,14 +142,37 @@ pub async fn describe(
     Ok(json(&described_to(&caller, &app, &*app.node.any_collection(&name).await?)))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DropParameters {
+    /// Drops it although no backup has followed its last purge. Its archives then keep the purged content.
+    keep_purged_in_archives: Option<bool>,
+}
+
 /// Drop a collection with all its snapshots
-#[utoipa::path(delete, path = "/v1/collections/{name}", params(("name" = String, Path)),
+#[utoipa::path(delete, path = "/v1/collections/{name}", params(("name" = String, Path), DropParameters),
     responses((status = 200, body = Done)))]
 pub async fn remove(
     State(app): Shared,
     Extension(sent): Extension<Sent>,
     Path(name): Path<String>,
+    QueryString(DropParameters { keep_purged_in_archives }): QueryString<DropParameters>,
 ) -> HandlerResult {
+    let cluster_state = app.node.log.read_index().await?;
+    let found = cluster_state
+        .any_collection(&name)
+        .ok()
+        .filter(|it| it.require_own().and(it.require_no_hold()).is_ok());
+    if let Some(purge) = found.and_then(|it| it.purge_after_last_seal())
+        && keep_purged_in_archives != Some(true)
+    {
+        let message = format!(
+            "no backup has followed the purge at write {purge}, and none could erase it from an archive once {name} is \
+             dropped. Back it up first. If you can't, give keep_purged_in_archives, or --keep-purged-in-archives"
+        );
+        return Err(Error::new(ErrorCode::Conflict, message).into());
+    }
     app.node.drop_collection(Dated(&*name, sent)).await?;
     Ok(json(&Done {}))
 }

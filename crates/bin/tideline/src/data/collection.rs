@@ -51,6 +51,11 @@ pub enum Command {
         /// Confirm that the collection's receipts can't be rerun afterwards
         #[arg(long)]
         yes: bool,
+        // Gains: a collection that can't be backed up can be dropped; there is nothing to measure. Off because no later backup
+        // could erase the content. See journal/bugs/archives-and-purges/bug-drop-strands-a-purge.md.
+        /// Drop it although no backup has followed its last purge
+        #[arg(long)]
+        keep_purged_in_archives: bool,
         #[command(flatten)]
         connection: ConnectionArguments,
     },
@@ -127,10 +132,16 @@ pub async fn run(command: Command) -> Result<()> {
             let nodes = output.connection.failover()?;
             output.print(nodes.with_retries(|node| async move { node.collection(name).await }).await?)
         }
-        Command::Drop { name, yes, connection } => {
+        Command::Drop { name, yes, keep_purged_in_archives, connection } => {
             ensure!(yes, "this deletes every snapshot of {name} for good; add --yes if you mean it");
             let name = &name;
-            connection.failover()?.once(|node| async move { node.drop_collection(name).await }).await?;
+            let drop = |node: tideline_client::Client| async move {
+                match keep_purged_in_archives {
+                    true => node.drop_keeping_purged_in_archives(name).await,
+                    false => node.drop_collection(name).await,
+                }
+            };
+            connection.failover()?.once(drop).await?;
             println!("{name} is dropped");
             Ok(())
         }
