@@ -100,6 +100,8 @@ def check_seal(manifest):
     whole = [seal["version"], settings["shards"], settings["replicas"], seal["ends"], seal["files"]]
     scopes = f"scopes={seal['scopes']}" if "scopes" in seal else ""
     scopes += "automatic" if seal.get("automatic") else ""
+    if "added_at" in seal or "names_changed_at" in seal:
+        scopes += compact([seal.get("added_at", {}), seal.get("names_changed_at")])
     key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(seal["signer"]))
     key.verify(bytes.fromhex(seal["signature"]), H("tideline whole seal", first, compact(whole) + scopes))
 

@@ -110,7 +110,8 @@ def test_a_cancelled_upload_brings_no_warning_about_old_versions(flawed):
 def test_notes_stay_until_a_backup_may_delete_them(flawed):
     for name in "bc":
         flawed.case.write(name)
-        flawed.backup(refuses=deletes).check_returncode()
+        done = flawed.backup(refuses=deletes)
+        assert done.returncode == 0 and "could not delete" not in done.stderr, done.stderr
     assert [key for key in flawed.bucket.keys() if key.endswith(".upload")]
     flawed.backup().check_returncode()
     assert not [key for key in flawed.bucket.keys() if key.endswith(".upload")]

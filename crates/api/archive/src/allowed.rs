@@ -61,6 +61,17 @@ impl AllowedArchives {
         Ok(open[location].afresh())
     }
 
+    /// Whether the location is allowed, and is known not to have the archive with this id.
+    pub async fn has_other_at(&self, location: &str, id: &str) -> bool {
+        if !self.allows(location) {
+            return false;
+        }
+        match Archive::open(location) {
+            Ok(archive) => archive.root().await.is_ok_and(|root| root.is_none_or(|it| it.id != id)),
+            Err(_) => Path::new(location).try_exists().is_ok_and(|exists| !exists),
+        }
+    }
+
     /// Like [`Archive::create_lasting`].
     pub fn create_lasting(&self, location: &str, collection: &str) -> Result<Archive> {
         ensure!(self.allows(location), "{location} is not among its `archives`");

@@ -29,7 +29,7 @@ use crate::encryption::Recipients;
 use crate::inheritance::{Inheritance, doubt};
 use crate::keys;
 use crate::manifest::{KEYS, ListedFile, MANIFEST, Manifest, Run, SCOPE_CHAINS};
-use crate::names::{add_uploads, are_copies, kind_of, last_write_in, noted_by};
+use crate::names::{add_uploads, are_copies, kind_of, last_write_in};
 use crate::outdated;
 use crate::ownership::Intent;
 use crate::plan::{Progress, plan, repeat};
@@ -90,6 +90,12 @@ pub struct Shared {
 }
 
 impl BackupOptions {
+    /// See [`Archive::expect`].
+    pub async fn expect(&self, nodes: &Failover, archive: &Archive) -> Result<()> {
+        let of_all = if self.is_one_of_all { self.recipients.clone() } else { Recipients::default() };
+        archive.expect(nodes, &of_all, self.is_for_closing).await
+    }
+
     /// The recipients for a collection's backup. If none are named, one that is new to the archive or has lost its manifest
     /// takes those of the others. So does a plain one that [is one of all](Self::is_one_of_all), if they leave no doubt.
     pub(crate) async fn recipients_for(
@@ -182,6 +188,7 @@ pub async fn backup(
     // This comes first, so that a misspelt name leaves no folder in the archive. It comes before the seal,
     // and each page is compared with it, so that the seal and the pages are of one history.
     let mut planned = plan(nodes, collection, archive).await?;
+    options.expect(nodes, archive).await?;
     for _ in 1..MOST_BEGINNINGS {
         let outcome = try_backup(nodes, collection, archive, &planned, options.clone()).await;
         if !outcome.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
@@ -532,8 +539,8 @@ impl Backup<'_> {
                 {
                     not_erased.get_or_insert(error);
                 }
-                // The note of an upload that has ended is as harmless as an older record.
-                (Err(_), _) => self.summary.undeleted += u64::from(noted_by(name).is_none()),
+                // The other files hold no document.
+                (Err(_), run) => self.summary.undeleted += u64::from(run.is_some()),
             }
         }
         if let Some(error) = not_erased {

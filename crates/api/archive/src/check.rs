@@ -73,6 +73,7 @@ impl Reader {
     /// Puts this very backup on the disk, reads every file and every document from there, and fails unless all are sound.
     pub(crate) async fn read_back(&self, progress: &Progress) -> Result<()> {
         self.require_identity().await?;
+        self.require_lasting().await?;
         if let Some(folder) = self.archive.folder_of(&self.seal().collection) {
             let names = Vec::from_iter(
                 self.files().into_iter().map(|it| it.0).chain([self.record.file_name(MANIFEST)]),
@@ -82,11 +83,30 @@ impl Reader {
         self.check(&mut Sound::default(), progress).await
     }
 
+    /// Fails if the bucket is going to delete the backup. A rule may go by size, so this asks about the extremes.
+    pub(crate) async fn require_lasting(&self) -> Result<()> {
+        let mut files = self.files();
+        files.sort_by_key(|(_, file)| file.bytes);
+        let extremes = [files.first(), files.last()].into_iter().flatten().map(|it| it.0.clone());
+        for name in
+            extremes.chain([self.record.file_name(MANIFEST)]).filter(|_| self.archive.is_object_store())
+        {
+            if let Some(expiry) = self.archive.expiry_of(&self.seal().collection, &name).await? {
+                bail!(
+                    "a lifecycle rule is going to delete {} ({expiry}): exempt the archive from it",
+                    self.path(&name)
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Fails unless the disk has this reader's record, and that is still the newest.
     pub(crate) async fn read_record_back(&self) -> Result<()> {
         let collection = &self.seal().collection;
         self.archive.evict(collection, vec![self.record.file_name(MANIFEST)]).await?;
         let found = self.archive.newest(collection, MANIFEST).await?;
+        self.archive.require_root().await?;
         ensure!(found.number == self.record.number, Overtaken);
         ensure!(found.bytes == self.record.bytes, "{} doesn't read as it was written", self.record_path());
         Ok(())

@@ -66,11 +66,13 @@ async fn try_to_close(
 ) -> Result<Closed> {
     let found = describe(nodes, name).await?;
     let options = BackupOptions { is_for_closing: true, ..options };
+    options.expect(nodes, archive).await?;
     if found.state == CollectionState::Open {
         // The collection serves during most of the copying, and goes on serving if the archive is unfit.
         backup(nodes, name, archive, options.clone()).await?;
         let reader = archive.reader(name).await?;
         reader.require_identity().await?;
+        reader.require_lasting().await?;
         if !options.closes_without_room {
             require_room_to_open(nodes, &found, &reader).await?;
         }

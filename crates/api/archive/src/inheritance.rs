@@ -6,9 +6,9 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::encryption::{MAGIC, Recipients};
-use crate::store::{Archive, READS_AT_ONCE};
+use crate::store::{Archive, READS_AT_ONCE, ROOT};
 
-/// The recipients on which all encrypted collections agree. There are none if all are plain.
+/// The recipients on which all encrypted collections agree. If there is none, they are the root's.
 #[derive(Default)]
 pub struct Inheritance {
     pub recipients: Recipients,
@@ -42,6 +42,17 @@ impl Inheritance {
         for (name, file) in incomplete.into_iter().filter(|_| found.recipients.is_empty()) {
             let file = archive.get(&name, &file).await?;
             ensure!(!file.is_some_and(|file| file.starts_with(MAGIC)), doubt(archive));
+        }
+        if found.recipients.is_empty() {
+            found.recipients = archive.vouched_recipients().with_context(|| doubt(archive))?;
+        }
+        // The keys' file may be all that is encrypted. Its first line is plain, unless an earlier release has written it.
+        if found.recipients.is_empty() {
+            let access = archive.newest(ROOT, ".access").await?.bytes;
+            ensure!(
+                !access.unwrap_or_default().splitn(2, |&it| it == b'\n').any(|it| it.starts_with(MAGIC)),
+                doubt(archive)
+            );
         }
         Ok(found)
     }

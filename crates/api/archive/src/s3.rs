@@ -3,13 +3,14 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::error::Error;
+use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -39,6 +40,10 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 4 << 10;
 /// An address that has never answered is probably wrong, and is given up after these few seconds' tries.
 const TRIES_BEFORE_AN_ANSWER: u32 = 5;
 const NOT_IMPLEMENTED: u16 = 501;
+
+/// The header by which a store tells of a lifecycle rule that is going to delete an object.
+#[derive(Clone)]
+pub struct Expiry(pub String);
 
 pub type Bucket = PrefixStore<AmazonS3>;
 
@@ -92,6 +97,7 @@ pub fn open(location: &str) -> Result<Prefix> {
     // This fails only if a provider is already installed, which is fine.
     _ = provider.install_default();
     let (name, prefix) = location.split_once('/').unwrap_or((location, ""));
+    require_private_link()?;
     let bucket = builder().with_bucket_name(name).build()?;
     let under = |prefix: Path| {
         let lister = Some(Arc::new(Lister { bucket: bucket.clone(), prefix: prefix.clone() }));
@@ -252,12 +258,36 @@ impl Uploads {
     }
 }
 
-/// The library's builder, with our defaults beneath the environment's settings.
-fn builder() -> AmazonS3Builder {
-    use AmazonS3ConfigKey::{Checksum, Client, Endpoint, S3Endpoint};
+/// The store's address, if that is without TLS.
+fn plain_endpoint() -> Option<String> {
+    use AmazonS3ConfigKey::{Endpoint, S3Endpoint};
     let given = AmazonS3Builder::from_env();
     let endpoint = given.get_config_value(&S3Endpoint).or_else(|| given.get_config_value(&Endpoint));
-    let is_plain = endpoint.is_some_and(|url| url.to_ascii_lowercase().starts_with("http://"));
+    endpoint.filter(|url| url.to_ascii_lowercase().starts_with("http://"))
+}
+
+/// Fails if documents would leave the machine in plain, unless the user has decided that.
+fn require_private_link() -> Result<()> {
+    let is_decided =
+        environment().any(|(key, _)| key == AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
+    match plain_endpoint().filter(|url| !is_decided && !is_local(url)) {
+        Some(url) => bail!(
+            "{url} has no TLS, so others could read the documents: use https, or set AWS_ALLOW_HTTP=true"
+        ),
+        None => Ok(()),
+    }
+}
+
+fn is_local(url: &str) -> bool {
+    let url = store_http::Url::parse(url).ok();
+    let host = url.as_ref().and_then(|url| url.host_str()).unwrap_or_default();
+    host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|it: IpAddr| it.is_loopback())
+}
+
+/// The library's builder, with our defaults beneath the environment's settings.
+fn builder() -> AmazonS3Builder {
+    use AmazonS3ConfigKey::{Checksum, Client};
+    let is_plain = plain_endpoint().is_some();
     // Each pause is drawn at random, up to `base` times the last. With the default of 2 they hardly grow.
     let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, base: 4.0, ..BackoffConfig::default() };
     let builder = AmazonS3Builder::new()
@@ -345,7 +375,7 @@ impl Link {
     async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let error = match self.send(request).await {
             Err(error) if error.kind() != HttpErrorKind::InvalidRequest => error,
-            outcome => return outcome.inspect(|_| self.has_answered.store(true, Relaxed)),
+            outcome => return outcome.inspect(|_| self.has_answered.store(true, Relaxed)).map(with_expiry),
         };
         let tries = self.failures.fetch_add(1, Relaxed) + 1;
         let is_hopeless = !self.has_answered.load(Relaxed) && tries >= TRIES_BEFORE_AN_ANSWER;
@@ -354,6 +384,14 @@ impl Link {
         let kind = if is_hopeless { HttpErrorKind::Unknown } else { HttpErrorKind::Request };
         Err(HttpError::new(kind, std::io::Error::other(anyhow::Error::new(error).root_cause().to_string())))
     }
+}
+
+fn with_expiry(mut response: HttpResponse) -> HttpResponse {
+    if let Some(header) = response.headers().get("x-amz-expiration") {
+        let expiry = Expiry(String::from_utf8_lossy(header.as_bytes()).into_owned());
+        response.extensions_mut().insert(expiry);
+    }
+    response
 }
 
 impl HttpService for Link {
@@ -459,6 +497,16 @@ mod tests {
         let (uploads, file) = (Uploads::default(), Path::from("run"));
         let puts = (0..8).map(|_| uploads.put(&store, &file, vec![0; 1 << 20].into()));
         futures::future::try_join_all(puts).await.unwrap();
+    }
+
+    #[test]
+    fn only_this_machine_counts_as_local() {
+        assert!(
+            ["http://127.0.0.1:9000", "HTTP://LocalHost", "http://[::1]:9000/"].into_iter().all(is_local)
+        );
+        let others =
+            ["http://minio:9000", "http://127.0.0.1.example", "http://localhost@store.example", "http://"];
+        assert!(!others.into_iter().any(is_local));
     }
 
     /// Serves the digits, and hangs up after every third.

@@ -33,6 +33,7 @@ impl Archive {
         base: &Newest,
         bytes: Vec<u8>,
     ) -> Result<Newest> {
+        self.require_root().await?;
         series::append(&Series { archive: self, folder, name }, base, bytes.into()).await
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -22,6 +22,7 @@ use crate::manifest::MANIFEST;
 use crate::multipart;
 use crate::names::{FileKind, RENEWALS, add_uploads, kind_of, may_be_a_manifest, note_of};
 use crate::record::Record;
+use crate::root::Expected;
 use crate::s3::{self, Place, Prefix, Uploads};
 use crate::series::{Newest, Overtaken};
 
@@ -32,6 +33,7 @@ pub(crate) const READS_AT_ONCE: usize = 64;
 pub(crate) const ROOT: &str = "";
 const FILES_AT_ONCE: usize = 16;
 const FORBIDDEN: u16 = 403;
+const WITHOUT_RENEWALS: &str = "TIDELINE_WITHOUT_RENEWALS";
 
 /// The backup of one collection, in a local folder or in an object store.
 #[derive(Clone)]
@@ -45,6 +47,10 @@ pub struct Archive {
     needs_multipart: Arc<OnceCell<bool>>,
     /// They are read once, until [`Self::afresh`].
     renewals: Arc<OnceCell<BTreeMap<String, Renewal>>>,
+    pub(crate) expected: Arc<OnceCell<Expected>>,
+    /// The id that the command has found first, for a cluster that remembers none.
+    pub(crate) first_id: Arc<OnceLock<String>>,
+    pub(crate) is_called_new: bool,
     /// How many files a check holds.
     pub(crate) files_at_once: usize,
     pub(crate) location: String,
@@ -69,7 +75,7 @@ impl Archive {
                 )
             }
         };
-        let (store, uploads, needs_multipart, renewals, identities) = Default::default();
+        let (store, uploads, needs_multipart, renewals, expected, first_id, identities) = Default::default();
         Ok(Self {
             prefix,
             store,
@@ -77,6 +83,9 @@ impl Archive {
             uploads,
             needs_multipart,
             renewals,
+            expected,
+            first_id,
+            is_called_new: false,
             files_at_once: FILES_AT_ONCE,
             location: location.to_owned(),
             identities,
@@ -88,9 +97,14 @@ impl Archive {
         Self { identities, ..self }
     }
 
+    /// Lets the command begin an archive here, or take the one that it finds, although the cluster has used another.
+    pub fn called_new(self, is_called_new: bool) -> Self {
+        Self { is_called_new, ..self }
+    }
+
     /// The same archive, for a command that looks at it again.
     pub fn afresh(&self) -> Self {
-        Self { renewals: Arc::default(), ..self.clone() }
+        Self { renewals: Arc::default(), expected: Arc::default(), ..self.clone() }
     }
 
     pub(crate) async fn renewal_of(&self, collection: &str) -> Result<Option<&Renewal>> {
@@ -99,16 +113,26 @@ impl Archive {
 
     /// A damaged file has none, and the next backup replaces it.
     pub(crate) async fn read_renewals(&self) -> Result<BTreeMap<String, Renewal>> {
-        let json = self.get_shared(RENEWALS).await?;
-        Ok(json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
+        self.check_renewals().await.or_else(|error| match error.is::<serde_json::Error>() {
+            true => Ok(BTreeMap::new()),
+            false => Err(error),
+        })
     }
 
-    /// Reads a file that lies beside the collections. An access policy may allow only one of those, and then hides it.
-    pub(crate) async fn get_shared(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        match self.get(ROOT, name).await {
-            Err(error) if error.downcast_ref().and_then(s3::status) == Some(FORBIDDEN) => Ok(None),
-            found => found,
+    /// The same, but fails if the file is damaged.
+    pub async fn check_renewals(&self) -> Result<BTreeMap<String, Renewal>> {
+        // Gains: a reader whose access policy allows only one collection's folder can verify and restore that; there is nothing
+        // to measure. Off because its backup then covers fewer snapshots. See journal/write-once-records.md.
+        if std::env::var_os(WITHOUT_RENEWALS).is_some_and(|it| it == "true") {
+            return Ok(BTreeMap::new());
         }
+        let advice = || {
+            format!(
+                "can't read {RENEWALS}, without which a backup covers fewer snapshots. {WITHOUT_RENEWALS}=true accepts that"
+            )
+        };
+        let json = self.get(ROOT, RENEWALS).await.with_context(advice)?;
+        json.map_or_else(|| Ok(BTreeMap::new()), |json| serde_json::from_slice(&json).context(RENEWALS))
     }
 
     pub(crate) async fn store(&self) -> Result<&dyn ObjectStore> {
@@ -220,6 +244,7 @@ impl Archive {
     pub(crate) async fn prepare(&self, collection: &str) -> Result<Option<File>> {
         ensure!(may_name_a_collection(collection), "{collection:?} is not the name of a collection");
         let Some(folder) = self.folder_of(collection) else { return Ok(None) };
+        self.require_root().await?;
         folder::create(&folder).with_context(|| format!("can't make {}", folder.display()))?;
         folder::lock(&folder)
     }
@@ -234,6 +259,16 @@ impl Archive {
             // A later record has succeeded this one.
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             found => Ok(found?.version.is_some_and(|version| version != "null")),
+        }
+    }
+
+    /// What the bucket says if a lifecycle rule is going to delete the file.
+    pub(crate) async fn expiry_of(&self, collection: &str, name: &str) -> Result<Option<String>> {
+        let head = GetOptions::new().with_head(true);
+        match self.store().await?.get_opts(&path(collection, name), head).await {
+            // Reading reports that.
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(found?.extensions.get::<s3::Expiry>().map(|it| it.0.clone())),
         }
     }
 

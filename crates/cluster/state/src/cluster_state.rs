@@ -99,6 +99,9 @@ pub struct ClusterState {
     pub(crate) names_changed_at: Option<Snapshot>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) repair_pause: Option<RepairPause>,
+    /// It is empty before version 8.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) archives: Arc<Vec<crate::KnownArchive>>,
 }
 
 /// All that the list of signers needs to confirm the backups of a dropped collection.

@@ -246,6 +246,8 @@ pub enum Command {
         replaces: Option<Snapshot>,
     },
     ScopeChains(CollectionId, ScopeCommand),
+    /// Records that a location has this archive. This needs version 8.
+    NoteArchive(crate::KnownArchive),
     /// Records that a node has sealed the collection at this write.
     NoteSeal(CollectionId, ChainLink),
     /// Lets a node delete its replica's files, which have no write after `through`, to be rid of purged documents.

@@ -15,6 +15,7 @@
 mod access;
 mod access_copies;
 mod ancestors;
+mod archives;
 mod closing;
 mod cluster_state;
 mod collection;
@@ -62,6 +63,7 @@ mod version;
 mod written_bounds;
 
 pub use ancestors::DroppedRestore;
+pub use archives::KnownArchive;
 pub use cluster_state::{ClusterState, DroppedSeals, RepairPause};
 pub use collection::{Ancestor, Collection, CollectionSpec};
 pub use command::{

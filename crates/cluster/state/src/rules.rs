@@ -99,6 +99,7 @@ impl ClusterState {
                 self.begin_restore(at, spec, *seen, origin, None, PlacementOrder::Groups)
             }
             Command::ScopeChains(collection, command) => self.change_scope_chains(at, *collection, command),
+            Command::NoteArchive(archive) => Ok(self.note_archive(at, archive)),
             Command::NoteSeal(collection, link) => self.note_seal(at, *collection, *link),
             Command::SkipPast(position) => Ok(self.pass_over(at, *position)),
             Command::Restore(restore) => self.restore(at, restore),

@@ -20,6 +20,7 @@ impl Command {
             Command::Split(step) => matches!(step, SplitStep::Grow { .. } | SplitStep::GiveUp { .. }),
             Command::Life { step, .. } => step.is_of_version_8(),
             Command::CopyAccess(.., step) => step.is_of_version_8(),
+            Command::NoteArchive(_) => true,
             Command::AddNodes(_)
             | Command::CreateCollection { .. }
             | Command::BeginRestore { .. }

@@ -5,6 +5,7 @@
 
 mod backup;
 mod jobs;
+mod mounts;
 mod restore;
 mod waiting_purges;
 
@@ -71,6 +72,8 @@ enum Errand {
     Refill(Bytes),
     /// The reply is a `Result<()>`.
     MakePurgesWait(PurgesWait),
+    /// The reply is a `Result<()>`. This needs version 8.
+    SeeArchive { location: String, id: String },
 }
 
 impl Archiving {
@@ -196,6 +199,7 @@ impl Archiving {
                 Errand::WriteRun(request) => encode(&self.write_run_here(&name, request).await),
                 Errand::StoreBatch(batch) => encode(&self.admit_and_store(&name, batch).await),
                 Errand::Refill(batch) => encode(&self.refill_here(&name, batch).await),
+                Errand::SeeArchive { location, id } => encode(&self.see_archive_here(&location, &id).await),
                 Errand::MakePurgesWait(wait) => {
                     self.waiting_purges.set(&name, wait);
                     encode(&Ok::<(), Error>(()))

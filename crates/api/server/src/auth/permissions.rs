@@ -43,7 +43,9 @@ pub fn required_permission(method: &str, route: &str) -> Permission {
         ("GET", "/v1/whoami" | "/v1/position" | "/v1/collections")
         | ("DELETE", "/v1/searches/{request_id}") => Permission::AnyKey,
         ("GET", "/v1/signers" | "/v1/backup/dropped")
-        | ("POST", "/v1/rerun" | "/v1/search" | "/v1/backup/renew") => Permission::AnyKey,
+        | ("POST", "/v1/rerun" | "/v1/search" | "/v1/backup/renew" | "/v1/backup/archive") => {
+            Permission::AnyKey
+        }
         ("GET", "/v1/cluster" | "/v1/cluster/replicas" | "/v1/cluster/usage" | "/metrics") => {
             Permission::Overview
         }

@@ -16,6 +16,7 @@ mod health;
 mod history;
 mod idempotency;
 mod keys;
+mod known_archives;
 mod known_histories;
 mod load;
 mod objections;
@@ -144,6 +145,7 @@ fn routes_of_archives() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(archives::dropped_names))
         .routes(routes!(archives::sign_ending))
         .routes(routes!(archives::renew_seals))
+        .routes(routes!(known_archives::know_archive))
         .routes(routes!(archives::read_blocks))
         .routes(routes!(archives::write_run))
         .routes(routes!(archives::restore_blocks))

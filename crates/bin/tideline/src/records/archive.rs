@@ -41,8 +41,20 @@ pub async fn open(
 
 /// Checks each collection in turn, and names every damaged file.
 pub async fn check(CheckArchive { collections, archive, identities }: CheckArchive) -> Result<()> {
+    let is_of_all = collections.is_empty();
     let (archive, collections, mut failed) = open(&archive, &identities, collections).await?;
     let mut unchecked = Vec::new();
+    if is_of_all {
+        let shared = [
+            ("the keys and grants", archive.check_access().await.err()),
+            ("the root", archive.root().await.err()),
+            ("the renewals", archive.check_renewals().await.err()),
+        ];
+        for (what, error) in shared.into_iter().filter_map(|(what, error)| Some((what, error?))) {
+            eprintln!("{error:#}");
+            failed.push(what.into());
+        }
+    }
     for name in collections {
         if let Err(error) = check_one(&archive, &name, !identities.is_empty()).await {
             error.downcast_ref().iter().flat_map(|Damaged(files)| files).for_each(|it| eprintln!("{it:#}"));

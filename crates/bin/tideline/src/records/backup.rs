@@ -46,6 +46,11 @@ pub struct Backup {
     /// Go on with what another cluster has closed or promoted, and replace its keys and grants. That cluster must be gone for good
     #[arg(long, conflicts_with = "every")]
     take_over: bool,
+    // Gains: a location that was emptied or has another disk takes backups; there is nothing to measure. Off because a missing
+    // mount looks the same. See journal/write-once-records.md.
+    /// Begin a new archive here, or take the one that is here, although the cluster has used another at this location
+    #[arg(long)]
+    new_archive: bool,
     /// Go on until stopped, and begin a backup this often, such as 30s
     #[arg(long, value_name = "TIME", value_parser = parse_interval)]
     every: Option<Duration>,
@@ -61,7 +66,7 @@ pub fn backup_options(recipients: Recipients) -> BackupOptions {
 pub async fn run(arguments: Backup) -> Result<()> {
     let (nodes, recipients) =
         (&arguments.connection.patient_failover()?, Recipients::parse(&arguments.recipients)?);
-    let archive = Archive::create(&arguments.archive)?;
+    let archive = Archive::create(&arguments.archive)?.called_new(arguments.new_archive);
     let once = async || {
         let (is_one_of_all, mends) = (arguments.collections.is_empty(), arguments.mend);
         let options = BackupOptions {
@@ -91,6 +96,7 @@ impl Pass<'_> {
     /// If one collection fails, the others are still backed up.
     async fn run(&self) -> Result<()> {
         let Self { nodes, archive, options, arguments } = self;
+        options.expect(nodes, archive).await?;
         if options.takes_over && options.is_one_of_all {
             tideline_archive::take_archive_over(nodes, archive).await?;
         }

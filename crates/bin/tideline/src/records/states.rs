@@ -35,6 +35,11 @@ pub struct Close {
     /// Encrypt for this public key from age-keygen [default: as the archive is]
     #[arg(long = "recipient", value_name = "KEY")]
     recipients: Vec<String>,
+    // Gains: a location that was emptied or has another disk takes backups; there is nothing to measure. Off because a missing
+    // mount looks the same. See journal/write-once-records.md.
+    /// Begin a new archive here, or take the one that is here, although the cluster has used another at this location
+    #[arg(long)]
+    new_archive: bool,
     // Gains: a collection that was once much larger leaves its nodes; there is nothing to measure. Off because only nodes with
     // more memory can then open it. Give it if an error asks for it. See journal/bugs/archives-and-purges/bug-culled-matter-cannot-be-opened.md.
     /// Close it although the nodes lack the memory to open it again
@@ -110,9 +115,10 @@ pub async fn run(command: Command) -> Result<()> {
     }
 }
 
-async fn close(Close { name, archive, recipients, without_room, access }: Close) -> Result<()> {
+async fn close(Close { name, archive, recipients, new_archive, without_room, access }: Close) -> Result<()> {
     let ((nodes, identities), recipients) = (access.open()?, Recipients::parse(&recipients)?);
-    let archive = Archive::create_lasting(&archive, &name)?.with_identities(identities);
+    let archive =
+        Archive::create_lasting(&archive, &name)?.called_new(new_archive).with_identities(identities);
     let options = tideline_archive::BackupOptions {
         progress: progress::shown_as(&name),
         closes_without_room: without_room,

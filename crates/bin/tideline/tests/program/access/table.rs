@@ -101,6 +101,7 @@ const TABLE: &[(&str, &str)] = &[
     ("111 3y 33y 33y 33 3 3 33", "POST /v1/collections/{name}/backup/ending"),
     ("111 yy yyy yyy yy y y yy", "GET /v1/backup/dropped"),
     ("111 yy yyy yyy yy y y yy", "POST /v1/backup/renew"),
+    ("111 3y 33y 33y 33 y 3 33", "POST /v1/backup/archive"),
     ("111 3y 33y 333 33 3 3 33", "POST /v1/backup/access"),
     ("111 3y 33y 333 33 3 3 33", "POST /v1/restore/access"),
     ("111 3y 33y 333 33 3 3 33", "POST /v1/restore/followers"),
