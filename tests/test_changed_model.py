@@ -69,6 +69,10 @@ def test_a_search_of_several_collections_needs_the_model_of_each(node, endpoint)
     change(endpoint)
     node.client().create_collection("letters", model="words").upload(NEW)
     assert "that mail has" in node.refuse("search", "letters,mail", "--meaning", "a meal to eat")
+    several = node.client().several(["letters", "mail"])
+    for use in several.search, several.ranking:
+        with pytest.raises(tideline.Conflict, match="that mail has"):
+            use(sentence="a meal to eat")
 
 
 def test_an_endpoint_that_limits_its_calls_still_serves(node, endpoint):  # noqa: F811

@@ -29,8 +29,11 @@ class AsyncSeveral(Searchable):
         return AsyncSeveral(self._transport, answer.collections, open_only=False)
 
     async def _embed(self, sentence: str) -> NDArray[np.float32]:
-        """A search by a vector is refused unless all the collections have one model, so any can be asked."""
-        first = (await self.search(k=1)).collections[0]
+        """A search by a vector is refused unless all the collections have one model, so any can be asked.
+
+        Only a search by the sentence shows that the endpoint still serves that model for each of them.
+        """
+        first = (await self.search(sentence=sentence, filter={"or": []}, k=1)).collections[0]
         return await AsyncCollection(self._transport, first)._embed(sentence)
 
 

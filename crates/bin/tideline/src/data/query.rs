@@ -149,7 +149,7 @@ impl FilterArguments {
             parts.push(conversation_of(id, values).await.with_context(|| format!("--conversation {id}"))?);
         }
         if let Some((sentence, gte)) = self.similar.zip(self.at_least) {
-            let vector = values.remote.embed(vec![sentence], TextRole::Query).await?.pop();
+            let vector = vector_of(sentence, values).await?;
             parts.push(FilterBody::Similar(SimilarBody { vector, sentence: None, gte }));
         }
         if let Some(since) = self.new_since {
@@ -185,6 +185,16 @@ impl FilterArguments {
     }
 }
 
+/// It is asked of one collection. Only a search by the sentence shows that the model is still that of any others.
+async fn vector_of(sentence: String, values: &Values<'_>) -> Result<Option<Vector>> {
+    if values.remote.several.is_some() {
+        let (sentence, filter) = (Some(sentence.clone()), Some(FilterBody::Or(Vec::new())));
+        let scope = values.scope.clone();
+        values.remote.search(&SearchRequest { sentence, filter, scope, ..Default::default() }).await?;
+    }
+    Ok(values.remote.embed(vec![sentence], TextRole::Query).await?.pop())
+}
+
 impl QueryArguments {
     pub(super) async fn prepare(mut self, remote: &Remote, absent: Absent) -> Result<PreparedSearch> {
         let expression = self.take_expression(remote.schema.token_rule)?;
@@ -212,7 +222,7 @@ impl QueryArguments {
         // The sentence is embedded once, here, so that all pages of an export rank by the same
         // vector.
         if let Some(sentence) = self.meaning {
-            request.vector = remote.embed(vec![sentence], TextRole::Query).await?.pop();
+            request.vector = vector_of(sentence, &values).await?;
         }
         let sort =
             SortBody { by: self.sort, descending: self.descending.then_some(true), sample: self.sample };
