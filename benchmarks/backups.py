@@ -83,7 +83,7 @@ class Trial:
             with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as searches:
                 began, backups = time.monotonic(), 0
                 while has_backups and searches.poll() is None:
-                    shutil.rmtree(self.archive)
+                    shutil.rmtree(self.archive / "bench")
                     output(self.command("backup", "--archive", self.archive))
                     backups += 1
                 [line] = re.findall(r"^offered.*", searches.communicate()[0], re.M)

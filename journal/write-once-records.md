@@ -46,3 +46,20 @@ A reader whose access policy hides the root sets `TIDELINE_WITHOUT_RENEWALS=true
 `series/tests.rs` runs three writers on 4,000 seeds, with stalls, failures and late repeats. It fails if either listing, the check of the base, or `is_settled` is left out.
 `tests/test_rival_commands.py` stops a real backup or closing at each of its requests in turn, runs a rival, and at the end sends every change again. All nine of its cases fail with 0.9.0.
 No real NFS, SMB or S3 was used.
+
+## Cost
+
+Requests to a bucket in memory, and calls of `fsync` in a folder, for 100 collections of one shard and one document. The machine (Intel Xeon, Emerald Rapids) was too busy for timings,
+so `benchmarks/backups.py` and `closing.py` were not run. The counts include the records of owners, which came at the same time.
+
+| | requests, 0.9.0 | now | listings among them, 0.9.0 | now | syncs, 0.9.0 | now |
+|---|---|---|---|---|---|---|
+| first backup | 1,805 | 1,920 | 202 | 812 | 1,101 | 1,305 |
+| nothing new | 507 | 711 | 202 | 407 | 2 | 2 |
+| one more write in each | 2,507 | 2,713 | 402 | 1,009 | 1,100 | 1,200 |
+| `check-archive` | 1,602 | 1,807 | 101 | 304 | 0 | 0 |
+| closing one | 49 | 64 | 4 | 19 | 15 | 32 |
+| opening one | 7 | 9 | 1 | 2 | 0 | 0 |
+
+Amazon bills a listing as it does a put, at about twelve times a read, so a timer over idle collections costs about twice as much. A backup's extra cost doesn't grow with its collection.
+A closing's does: it syncs each file, and reads the archive once from the disk.

@@ -265,7 +265,7 @@ def test_only_its_owner_can_read_an_archive(case):
     case.write("a")
     assert case.cluster.spawn("backup", case.name, "--archive", "archive", umask=0).wait(TIMEOUT_S) == 0
     paths = [Path("archive"), *Path("archive").rglob("*")]
-    assert [path.stat().st_mode & 0o077 for path in paths] == [0] * 8
+    assert [path.stat().st_mode & 0o077 for path in paths] == [0] * 10
 
 
 def test_a_restore_of_everything_passes_over_lost_and_found(case):
