@@ -6,9 +6,9 @@
 
 **Cause.** A refusal was final if the search held half the limit and the node's charges were next to none. But the refusal came from the measured process, which differs from node to node.
 
-**Fix.** What a coordinator or a replica works in may take five eighths of the limit, and is `too_large` beyond that on every node, whatever room there is. An empty node has that much.
+**Fix.** An answer may take five eighths of the limit, and so may what a coordinator or a replica works in. Beyond that it is `too_large` on every node, whatever room there is.
 
-**What is left.** The parsed body of a search may still take all that is free, so near that size equal nodes can disagree. Two wider cures failed:
+**What is left.** The parsed body of a search may still take all that is free, and so may anything on a node below 192 MiB. Near that size equal nodes can disagree. Two wider cures failed:
 
 | attempt | what happened |
 |---|---|
@@ -17,4 +17,4 @@
 
 **Test.** `equal_nodes_agree_on_which_answers_are_too_large`. `equal_nodes_agree_on_which_bodies_are_too_large` is expected to fail.
 
-**Cost.** An answer of between 62 and about 75% of the limit, which only an empty node could hold, is now refused.
+**Cost.** The largest answer on the nodes of the find is as before, 31,500 hits. On a large and empty node it is a little smaller.

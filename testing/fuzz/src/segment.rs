@@ -151,7 +151,9 @@ async fn read(view: View) -> Result<()> {
         for (name, facet) in facets {
             tally(&view, filter.as_ref(), &name, facet.period())?;
         }
-        let statistics = ranking.text().map_or(Ok(Statistics::default()), |text| view.statistics(text))?;
+        let statistics = ranking.text().map_or(Ok(Statistics::default()), |text| {
+            view.statistics(text, &tideline_model::Room::without_limit())
+        })?;
         let query = ShardQuery { ranking, statistics, filter, after: None, limit: k, count };
         Engine::inline().search(view.clone(), query, Arc::new(NoAdvice)).await?;
     }
@@ -162,7 +164,10 @@ fn tally(view: &View, filter: Option<&Filter>, attribute: &str, period: Option<P
     let source = TallySource::Attribute(attribute.to_owned());
     let columns = vec![TallyColumn { source, period, selection: TallySelection::Commonest(3) }];
     let query = TallyQuery { filter: filter.cloned(), columns, ..TallyQuery::default() };
-    Ok(run_steps(view.tally(&query, &mut Default::default(), &mut Pacer::default()), &|| false)?
-        .swap_remove(0)
-        .counts)
+    Ok(run_steps(
+        view.tally(&query, &mut tideline_model::Room::without_limit().held(), &mut Pacer::without_limit()),
+        &|| false,
+    )?
+    .swap_remove(0)
+    .counts)
 }

@@ -5,6 +5,7 @@
 
 mod cycles;
 mod layers;
+mod rooms;
 
 use std::fs;
 use std::path::{Path, PathBuf};

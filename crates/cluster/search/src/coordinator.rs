@@ -21,8 +21,10 @@ use tideline_transport::encode;
 
 use crate::layout::Layout;
 use crate::rota::Work;
+use crate::rounds::HIT_BYTES;
+use crate::terms::bytes_for_terms;
 use crate::trace::Trace;
-use crate::turns::decode_answers;
+use crate::turns::{decode_answers, validate};
 use crate::{Asker, Searcher};
 
 /// Each shard's encoded values of a `related`.
@@ -40,6 +42,8 @@ const QUICK_FUSION_HITS: usize = 2048;
 
 /// The sort value of `after` is held in hex: in the query, in the query of a page, and in its task.
 const AFTER_COPIES: usize = 6;
+/// What a fetched document takes for the map of its attributes, however little is in it.
+const ATTRIBUTE_MAP_BYTES: usize = 768;
 
 pub(crate) struct Coordinator<'a> {
     pub searcher: &'a Searcher,
@@ -197,7 +201,8 @@ impl<'a> Coordinator<'a> {
     }
 
     pub async fn answer(&mut self, search: Search) -> Result<Answer> {
-        self.answer_validated(self.collection.schema.validate_search(search)?).await
+        let search = validate(&self.searcher.env, &self.collection.schema, search).await?;
+        self.answer_validated(search).await
     }
 
     pub async fn answer_validated(&mut self, mut search: Search) -> Result<Answer> {
@@ -262,6 +267,9 @@ impl<'a> Coordinator<'a> {
         if search.after.is_some() {
             // Counts take no notice of `after`.
             self.trace.profile().hits_without_cutoff = None;
+        }
+        if search.include.attributes {
+            self.keep(self.room.hold(ATTRIBUTE_MAP_BYTES * keys.len())?);
         }
         let hits = async {
             match search.include.passage {
@@ -396,7 +404,7 @@ impl<'a> Coordinator<'a> {
             None => Task::ScanWhole(query.clone()),
         };
         let goal = RankingGoal { k: query.limit, sums, side: query.ranking.side() };
-        let _encoded = self.room.hold(task.value_bytes())?;
+        let _encoded = self.room.hold(task.value_bytes() + bytes_for_terms(&task, targets.len()))?;
         let ranker = Ranker::new(self.plan(&task, targets), goal).streaming_cutoffs();
         self.scan(ranker, work, pending()).await
     }
@@ -410,7 +418,11 @@ impl<'a> Coordinator<'a> {
     ) -> Result<Ranked> {
         let scan = self.searcher.rounds.run_early(self.trace, &self.room, ranker, work, confirmation);
         let (ranked, held) = timed(Phase::Scan, scan).await?;
-        self.keep(held);
+        // Only the hits stay. How many more the shards have sent differs from run to run.
+        drop(held);
+        if let Ranked::Proven { hits, .. } = &ranked {
+            self.keep(self.room.hold(hits.iter().map(|hit| HIT_BYTES + 2 * hit.id.as_str().len()).sum())?);
+        }
         Ok(ranked)
     }
 
@@ -435,10 +447,11 @@ impl<'a> Coordinator<'a> {
         task: &Task,
         shards: impl Iterator<Item = (ShardId, Vec<DocId>)>,
     ) -> Result<(BTreeMap<ShardId, T>, Held)> {
-        let _encoded = self.room.hold(task.value_bytes())?;
         // A term report is long work, which should keep all nodes busy.
         let work = if let Task::Terms(_) = task { Work::Long } else { Work::Short };
-        let plan = self.plan(task, self.targets(shards, work));
+        let targets = self.targets(shards, work);
+        let _encoded = self.room.hold(task.value_bytes() + bytes_for_terms(task, targets.len()))?;
+        let plan = self.plan(task, targets);
         let phase = match task {
             Task::Statistics(_) => Phase::Statistics,
             Task::Fetch(_) | Task::Excerpts(..) => Phase::Fetch,
@@ -520,7 +533,9 @@ impl<'a> Coordinator<'a> {
         let all = self.every_shard().map(|(shard, ids)| self.target(shard, ids));
         let held = all.filter(|target| target.replicas.contains(&node));
         let alone = held.map(|target| ShardTarget { replicas: vec![node], ..target });
-        tokio::spawn(self.searcher.rounds.clone().check(node, self.plan(&Task::Chain, alone.collect())));
+        let (plan, room) =
+            (self.plan(&Task::Chain, alone.collect()), self.searcher.env.memory.room_for_searches());
+        tokio::spawn(self.searcher.rounds.clone().check(node, plan, room));
     }
 
     pub fn plan(&self, task: &Task, mut targets: Vec<ShardTarget>) -> RoundPlan {

@@ -42,6 +42,7 @@ mod splits;
 mod spreading;
 mod stragglers;
 mod tally;
+mod terms;
 mod ticks;
 mod trace;
 mod turns;

@@ -177,9 +177,10 @@ pub(crate) async fn scan_remains(
     query: ShardQuery,
 ) -> Result<Remains> {
     let text = query.ranking.text().cloned().unwrap_or_default();
+    let room = env.memory.room_for_searches();
     let survey = move || {
         let (view, purged) = view.remains();
-        view.statistics(&text).map(|share| (view, share, purged))
+        view.statistics(&text, &room).map(|share| (view, share, purged))
     };
     let (view, share, purged) = env.compute_in(Lane::Long, survey).await?;
     Ok(Remains { found: engine.search(view, query, Arc::new(NoAdvice)).await?, share, purged })

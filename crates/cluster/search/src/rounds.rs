@@ -43,7 +43,7 @@ const LEAST_WAIT_FOR_LONE_NODE: Duration = Duration::from_secs(1);
 /// room for what is made of the second.
 const REPLY_COPIES: usize = 2;
 /// What a hit takes beside its id while it is proved, fused and answered.
-const HIT_BYTES: usize = 128;
+pub(crate) const HIT_BYTES: usize = 128;
 /// A round goes in ticks if it asks more than one in this many of a large cluster's nodes. The few packets of another
 /// are not worth a wait.
 const NODES_PER_PROMPT_REQUEST: usize = 8;
@@ -231,13 +231,13 @@ impl Rounds {
 
     /// Learns whether a node that has failed is fit for searches, by a round that no search waits for.
     /// That it answers probes says little: it may be rejoining, or have seconds of writes to catch up with.
-    pub async fn check(self: Arc<Self>, node: NodeId, plan: RoundPlan) {
-        if self.peers.checked(node, self.time_check(node, plan).await) {
+    pub async fn check(self: Arc<Self>, node: NodeId, plan: RoundPlan, room: Room) {
+        if self.peers.checked(node, self.time_check(node, plan, &room).await) {
             self.rotas.review_soon();
         }
     }
 
-    async fn time_check(&self, node: NodeId, plan: RoundPlan) -> Option<Duration> {
+    async fn time_check(&self, node: NodeId, plan: RoundPlan, room: &Room) -> Option<Duration> {
         if !self.peers.await_probe_reply(node).await {
             return None;
         }
@@ -247,8 +247,7 @@ impl Rounds {
         // Asking a slow node again would tell nothing, and add to its queue.
         let trace = Trace { tolerates_slow_nodes: true, ..Trace::default() };
         let began = Instant::now();
-        let answers =
-            timeout(CHECK_LIMIT, self.run(&trace, &Room::default(), Gather::new(plan), Work::Short)).await;
+        let answers = timeout(CHECK_LIMIT, self.run(&trace, room, Gather::new(plan), Work::Short)).await;
         matches!(answers, Ok(Ok(_))).then(|| began.elapsed())
     }
 

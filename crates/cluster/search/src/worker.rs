@@ -32,13 +32,14 @@ use tideline_scheduler::{Phase, RequestContext, charged, timed};
 use tideline_state::ShardRef;
 use tideline_transport::{decode, encode};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::accounting::{context_for, spent_by};
 use crate::reply_channel::{ReplyChannel, ScanAdvisor};
 use crate::shelves::Shelves;
+use crate::terms::bytes_for_terms;
 use crate::ticks::{Origin, Replies};
 use crate::turns::in_turns;
 use crate::{Searcher, Settings, dealing, guessing, tally};
@@ -53,10 +54,7 @@ const SHARDS_A_TURN: usize = 16;
 const DECODING_FACTOR: usize = 2;
 /// What a scan takes for each hit that it may return: among its best so far, as a key, and in a frame.
 const HIT_BYTES: usize = 128;
-/// A share of the statistics is kept for the scan, copied into its reply, and encoded.
-const SHARE_COPIES: usize = 3;
-/// A term is in the task, in the scan's copy of the query, and in a look-up.
-const TERM_BYTES: usize = 192;
+const COPIES_OF_TERMS: usize = 4;
 /// What the work on one shard takes before it reserves anything, unless the shards share a scan. A few go uncounted.
 const PART_BYTES: usize = 10 << 10;
 const FEW_PARTS: usize = 64;
@@ -99,6 +97,8 @@ struct LeafTask {
     room: Room,
     /// See [`View::keep_history`].
     history: Mutex<Vec<Arc<()>>>,
+    /// Each shard's statistics need a copy of the terms. If those are many, only a few shards have one at a time.
+    copies_of_terms: Semaphore,
 }
 
 /// A shard that is ready to be scanned, with its share of the statistics.
@@ -217,30 +217,24 @@ impl Worker {
         JobHandle { channel, task: self.runtime.spawn(context.scope(job)).abort_handle() }
     }
 
-    async fn statistics(&self, view: &View, text: &TextQuery, room: &Room) -> Result<Statistics> {
-        if is_quick(view, text) {
-            return charged(|| view.statistics(text));
-        }
-        if let Some(among) = text.among.clone() {
-            let (view, text, mut pace) = (view.clone(), text.clone(), Pacer::within(room));
-            let count = async move { view.statistics_among(&text, &among, &mut pace).await };
-            return in_turns(&self.env, Box::pin(count)).await;
-        }
-        let view = view.clone();
-        let text = text.clone();
-        self.env.compute(0, move || view.statistics(&text)).await
-    }
-
     /// For views that [need few look-ups](needs_few_look_ups).
-    async fn statistics_of_each(&self, views: Vec<&View>, text: &TextQuery) -> Vec<Result<Statistics>> {
+    async fn statistics_of_each(
+        &self,
+        views: Vec<&View>,
+        text: &TextQuery,
+        room: &Room,
+    ) -> Vec<Result<Statistics>> {
         if views.iter().all(|view| is_quick(view, text)) {
-            return View::statistics_of_each(&views, text);
+            return View::statistics_of_each(&views, text, room);
         }
         let mut shares = Vec::with_capacity(views.len());
         for some in views.chunks(SHARDS_A_TURN) {
-            let (some, text) = (Vec::from_iter(some.iter().copied().cloned()), text.clone());
+            let (some, text, room) =
+                (Vec::from_iter(some.iter().copied().cloned()), text.clone(), room.clone());
             shares.extend(
-                self.env.compute(0, move || View::statistics_of_each(&Vec::from_iter(&some), &text)).await,
+                self.env
+                    .compute(0, move || View::statistics_of_each(&Vec::from_iter(&some), &text, &room))
+                    .await,
             );
         }
         shares
@@ -258,16 +252,6 @@ fn decode_task(encoded: Bytes, room: &Room) -> Result<Option<(Task, Held)>> {
 
 fn is_scan(task: &Task) -> bool {
     matches!(task, Task::Scan(_) | Task::ScanWhole(_) | Task::Statistics(_))
-}
-
-/// The memory for a task's terms, with so many shares of the statistics. Each of those has a count for every term.
-pub(crate) fn bytes_for_terms(task: &Task, shares: usize) -> usize {
-    let text = match task {
-        Task::Scan(query) | Task::ScanWhole(query) | Task::Salvage(query) => query.ranking.text(),
-        Task::Statistics(text) => Some(text),
-        _ => None,
-    };
-    text.map_or(0, |text| text.terms.len()) * (TERM_BYTES + SHARE_COPIES * size_of::<u64>() * shares)
 }
 
 /// Whether the statistics read no file of history, and take little more than a look-up for each term and segment.
@@ -300,6 +284,7 @@ impl LeafTask {
             has_waited: AtomicBool::new(false),
             room,
             history: Mutex::default(),
+            copies_of_terms: Semaphore::new(COPIES_OF_TERMS),
         }
     }
 
@@ -349,6 +334,20 @@ impl LeafTask {
             Task::Coordinate(request) => Box::pin(self.coordinate(&request)).await,
             task => Box::pin(self.answer_each(all_parts(), &task)).await,
         }
+    }
+
+    async fn statistics(&self, view: &View, text: &TextQuery) -> Result<Statistics> {
+        if is_quick(view, text) {
+            return charged(|| view.statistics(text, &self.room));
+        }
+        let _copy =
+            if text.terms.len() > QUICK_TERMS { Some(self.copies_of_terms.acquire().await) } else { None };
+        let (view, text, mut pace) = (view.clone(), text.clone(), Pacer::within(&self.room));
+        if let Some(among) = text.among.clone() {
+            let count = async move { view.statistics_among(&text, &among, &mut pace).await };
+            return in_turns(&self.worker.env, Box::pin(count)).await;
+        }
+        self.worker.env.compute(0, move || view.statistics(&text, &pace.room)).await
     }
 
     async fn answer_each(&self, parts: Vec<&ShardRequest>, task: &Task) {
@@ -412,7 +411,7 @@ impl LeafTask {
         let ready = async |part: &ShardRequest| {
             let view = self.view_to_scan(part).await?;
             let mut share = match query.ranking.text() {
-                Some(text) => self.worker.statistics(&view, text, &self.room).await?,
+                Some(text) => self.statistics(&view, text).await?,
                 None => Statistics::default(),
             };
             share.related =
@@ -449,7 +448,9 @@ impl LeafTask {
             }
         }
         let shares = match text {
-            Some(text) => self.worker.statistics_of_each(ready.iter().map(|it| &it.1).collect(), text).await,
+            Some(text) => {
+                self.worker.statistics_of_each(ready.iter().map(|it| &it.1).collect(), text, &self.room).await
+            }
             None => vec![Ok(Statistics::default()); ready.len()],
         };
         let mut members = Vec::with_capacity(ready.len());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::Result;
+use crate::{Error, ErrorCode, Result};
 
 /// Memory is reserved in multiples of this, and work that needs less reserves none.
 const UNIT_BYTES: usize = 64 << 10;
@@ -10,15 +10,14 @@ const UNIT_BYTES: usize = 64 << 10;
 /// Memory that stays reserved until this is dropped.
 pub type Reserved = Box<dyn Send + Sync>;
 
-/// Where memory is reserved. The default has no limit.
-#[derive(Clone, Default)]
+/// Where memory is reserved.
+#[derive(Clone)]
 pub struct Room(Option<Arc<Reserve>>);
 
 /// Takes a number of bytes, and whether they are for a cache.
 type Reserve = dyn Fn(usize, bool) -> Result<Reserved> + Send + Sync;
 
-/// A reservation in a [`Room`] that grows with its work, and ends when it is dropped.
-#[derive(Default)]
+/// A reservation in a [`Room`] that grows with its work, and ends when it is dropped. The default is in [`Room::NONE`].
 pub struct Held {
     room: Room,
     bytes: usize,
@@ -27,6 +26,14 @@ pub struct Held {
 }
 
 impl Room {
+    /// It refuses all work but such as needs to reserve nothing.
+    pub const NONE: Self = Self(None);
+
+    /// For tests, and for programs that are no node. `testing/tidy` keeps it out of a node's code.
+    pub fn without_limit() -> Self {
+        Self::new(|_| Ok(Box::new(())))
+    }
+
     /// `reserve` takes a number of bytes, and fails if there is no room for them.
     pub fn new(reserve: impl Fn(usize) -> Result<Reserved> + Send + Sync + 'static) -> Self {
         Self::with_caches(move |bytes, _| reserve(bytes))
@@ -39,18 +46,29 @@ impl Room {
 
     /// Reserves for reading something that stays in memory after the work. Keep the result until it has been read.
     pub fn hold_for_cache(&self, bytes: usize) -> Result<Option<Reserved>> {
-        self.0.as_ref().filter(|_| bytes > UNIT_BYTES).map(|reserve| reserve(bytes, true)).transpose()
+        (bytes > UNIT_BYTES).then(|| self.reserve(bytes, true)).transpose()
+    }
+
+    fn reserve(&self, bytes: usize, is_for_cache: bool) -> Result<Reserved> {
+        let lacking = || Error::new(ErrorCode::TooLarge, "no memory has been set aside for this work");
+        self.0.as_ref().ok_or_else(lacking)?(bytes, is_for_cache)
     }
 
     /// A reservation that is still empty.
     pub fn held(&self) -> Held {
-        Held { room: self.clone(), ..Held::default() }
+        Held { room: self.clone(), bytes: 0, reserved_bytes: 0, reserved: Vec::new() }
     }
 
     pub fn hold(&self, bytes: usize) -> Result<Held> {
         let mut held = self.held();
         held.add(bytes)?;
         Ok(held)
+    }
+}
+
+impl Default for Held {
+    fn default() -> Self {
+        Room::NONE.held()
     }
 }
 
@@ -68,11 +86,9 @@ impl Held {
     /// Makes the reservation at least this large.
     #[inline]
     pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
-        if bytes > self.reserved_bytes.max(UNIT_BYTES)
-            && let Some(reserve) = &self.room.0
-        {
+        if bytes > self.reserved_bytes.max(UNIT_BYTES) {
             let more = (bytes - self.reserved_bytes).next_multiple_of(UNIT_BYTES);
-            self.reserved.push(reserve(more, false)?);
+            self.reserved.push(self.room.reserve(more, false)?);
             self.reserved_bytes += more;
         }
         self.bytes = self.bytes.max(bytes);

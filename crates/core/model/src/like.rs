@@ -154,7 +154,7 @@ mod tests {
         ) {
             let like = Like::as_written(&pattern);
             for keyword in keywords {
-                let fits = crate::run_steps(like.fits_in_steps(&keyword, &mut Pacer::default()), &|| false);
+                let fits = crate::run_steps(like.fits_in_steps(&keyword, &mut Pacer::without_limit()), &|| false);
                 proptest::prop_assert_eq!(fits, Ok(like.fits(&keyword)), "{}", keyword);
             }
         }

@@ -13,7 +13,6 @@ use crate::{Error, ErrorCode, Result, Room};
 const STEP_EFFORT: usize = 200_000;
 
 /// Counts the effort since the last pause, and makes the work yield when that is a full step.
-#[derive(Default)]
 pub struct Pacer {
     effort: usize,
     /// Where the work reserves whatever memory grows with its input.
@@ -23,6 +22,11 @@ pub struct Pacer {
 impl Pacer {
     pub fn within(room: &Room) -> Self {
         Self { effort: 0, room: room.clone() }
+    }
+
+    /// See [`Room::without_limit`].
+    pub fn without_limit() -> Self {
+        Self::within(&Room::without_limit())
     }
 
     /// Records about `effort` nanoseconds of work. The future yields once if that completes a step.

@@ -43,14 +43,16 @@ fn the_test_of_one_long_word_or_keyword_takes_many_steps() {
     let pattern = || format!("*{}b*", "a".repeat(200));
     let word = || "a".repeat(100_000) + "b";
     let wildcard = async move {
-        Pattern::Wildcard(pattern()).token_test().matches_in_steps(&word(), &mut Pacer::default()).await
+        Pattern::Wildcard(pattern()).token_test().matches_in_steps(&word(), &mut Pacer::without_limit()).await
     };
-    let like =
-        async move { Like::new(&pattern()).fits_in_steps(&word(), &mut Pacer::default()).await.unwrap() };
+    let like = async move {
+        Like::new(&pattern()).fits_in_steps(&word(), &mut Pacer::without_limit()).await.unwrap()
+    };
     let marked = async move {
         let filter = Some(Filter::Match(Match::parse(&pattern()).unwrap()));
         let search = Search { filter, ..Search::top(1, Ranking::Listing) };
-        highlights_in_steps(&word(), &search, TokenRule::V1, &mut Pacer::default()).await.unwrap().len() == 1
+        highlights_in_steps(&word(), &search, TokenRule::V1, &mut Pacer::without_limit()).await.unwrap().len()
+            == 1
     };
     for (fits, steps) in [in_steps(wildcard), in_steps(like), in_steps(marked)] {
         assert!(fits && steps > 100, "{fits} after {steps} steps");
@@ -63,7 +65,7 @@ fn a_long_text_is_highlighted_in_many_steps_even_if_it_has_no_spaces() {
         let (found, steps) = in_steps(async move {
             let filter = Some(Filter::Match(Match::parse(phrase).unwrap()));
             let search = Search { filter, ..Search::top(1, Ranking::Listing) };
-            highlights_in_steps(&unit.repeat(50_000), &search, TokenRule::V1, &mut Pacer::default())
+            highlights_in_steps(&unit.repeat(50_000), &search, TokenRule::V1, &mut Pacer::without_limit())
                 .await
                 .unwrap()
         });
@@ -93,7 +95,7 @@ proptest! {
             true => (format!("x*#{pattern}"), format!("{padding}#{value}")),
             false => (format!("{pattern}#*x"), format!("{value}#{padding}")),
         };
-        let (like, pace) = (Like::new(&pattern), &mut Pacer::default());
+        let (like, pace) = (Like::new(&pattern), &mut Pacer::without_limit());
         prop_assert_eq!(run_steps(like.fits_in_steps(&value, pace), &|| false), Ok(like.fits(&value)));
         let wildcard = Pattern::Wildcard(pattern);
         prop_assert_eq!(at_once(wildcard.token_test().matches_in_steps(&value, pace)), wildcard.matches(&value));

@@ -305,6 +305,13 @@ impl Memory {
         self.outgrown_by(needed_bytes)
     }
 
+    /// The limit on an answer, and on the work of one end of a search. It takes no notice of what the process holds, so
+    /// equal nodes agree on what is too large.
+    fn check_one_end(&self, bytes: u64) -> Result<()> {
+        let most_bytes = (self.limit_bytes() / 8 * 5).max(LEAST_FOR_ONE_END);
+        if bytes <= most_bytes { Ok(()) } else { Err(self.outgrown_by(bytes)) }
+    }
+
     fn outgrown_by(&self, needed_bytes: u64) -> Error {
         let [needed, limit] = [needed_bytes, self.limit_bytes()].map(|it| it / MIB);
         let message = format!(
@@ -321,10 +328,7 @@ impl Memory {
         let counted = Mutex::new(Weak::new());
         self.room_of_request(move |memory, bytes| {
             let own_charge = own.charge(bytes);
-            // An empty node has this much whatever its process holds, so equal nodes agree on what is too large.
-            if own.bytes() > (memory.limit_bytes() / 8 * 5).max(LEAST_FOR_ONE_END) {
-                return Err(memory.outgrown_by(own.bytes()));
-            }
+            memory.check_one_end(own.bytes())?;
             memory.check_process_for_search(bytes, own.bytes())?;
             let is_large = own.bytes() > memory.limit_bytes() / LARGE_SEARCH_DIVISOR;
             let count = is_large.then(|| memory.count_as_large(&mut counted.lock()));
@@ -338,8 +342,13 @@ impl Memory {
     /// Fails if a search, which needs `all_bytes` with these `bytes`, would take the process to its limit.
     /// What searches are assured of can be more than a small node has left, so a large one must look.
     pub fn check_room_for_search(&self, bytes: u64, all_bytes: u64) -> Result<()> {
+        self.check_one_end(bytes)?;
+        // On a tiny node, only trying tells whether so many bytes fit.
+        let unjudged_bytes = if self.limit_bytes() < 2 * LEAST_FOR_ONE_END { bytes } else { 0 };
         let checked = self.check_process_for_search(bytes, all_bytes);
-        checked.map_err(|refusal| self.final_if_hopeless(refusal, &RequestContext::current().memory, bytes))
+        checked.map_err(|refusal| {
+            self.final_if_hopeless(refusal, &RequestContext::current().memory, unjudged_bytes)
+        })
     }
 
     fn check_process_for_cache(&self, bytes: u64) -> Result<()> {
@@ -578,6 +587,9 @@ mod tests {
     #[test]
     fn equal_nodes_agree_on_which_answers_are_too_large() {
         assert_never_both_answered_and_too_large(Memory::room_for_one_search);
+        let answer =
+            |mib| Memory::new(1000 * MIB).check_room_for_search(mib * MIB, mib * MIB).err().map(|it| it.code);
+        assert_eq!([625, 626].map(answer), [None, Some(ErrorCode::TooLarge)]);
     }
 
     /// This is expected to fail. A parsed body may take all that is free, so the process decides.

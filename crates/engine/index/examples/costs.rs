@@ -98,7 +98,8 @@ impl Bench {
         println!("{name}: {} segments of {rows} rows, pinned in {pinning:.1?}", segments.len());
         let sample = self.corpus.document(1);
         let query = TextQuery::new(&sample.text.split(' ').take(12).collect::<Vec<_>>().join(" "));
-        let [first, again] = [(); 2].map(|()| timed(|| view.statistics(&query).unwrap()).1);
+        let [first, again] = [(); 2]
+            .map(|()| timed(|| view.statistics(&query, &tideline_model::Room::without_limit()).unwrap()).1);
         println!("  statistics of {} terms: {first:.1?}, then {again:.1?}", query.terms.len());
         for attribute in ["matter", "custodian"] {
             let values: Vec<Value> = vec![sample.attributes[attribute].clone()];

@@ -111,7 +111,7 @@ fn page(view: &View, mut search: Search, steps: &mut Steps) {
     let families =
         steps.time("page 2: families", || tally(view, &related.to, vec![column("family", None, all())]));
     related.values = families.into_iter().next().map(|tally| Arc::new(tally.counts));
-    steps.time("page 3: their share", || run(view.related_share(filter, &mut Pacer::default())));
+    steps.time("page 3: their share", || run(view.related_share(filter, &mut Pacer::without_limit())));
     steps.time("page 4: their members", || tally(view, filter, Vec::new()));
     let facets = search.facets.iter().map(|(name, facet)| {
         column(name, facet.period(), facet.period().map_or(TallySelection::Commonest(1024), |_| all()))
@@ -142,7 +142,7 @@ fn first_by_date(view: &View, filter: &Filter, limit: usize) -> Vec<DocId> {
 
 fn tally(view: &View, filter: &Filter, columns: Vec<TallyColumn>) -> Vec<Tally> {
     let query = TallyQuery { filter: Some(filter.clone()), columns, ..TallyQuery::default() };
-    run(view.tally(&query, &mut Default::default(), &mut Pacer::default()))
+    run(view.tally(&query, &mut tideline_model::Room::without_limit().held(), &mut Pacer::without_limit()))
 }
 
 fn count(view: &View, filter: &Filter) -> u32 {

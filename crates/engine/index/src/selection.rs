@@ -22,11 +22,11 @@ pub struct Selection {
 
 impl SegmentView {
     /// The visible documents that pass the filter. It fails with `incomplete` soon after
-    /// `is_cancelled` returns true.
+    /// `is_cancelled` returns true. It reserves nothing, so it is for tests.
     pub fn passing(&self, filter: Option<&Filter>, is_cancelled: &dyn Fn() -> bool) -> Result<DocSet> {
         match filter {
             None => Ok(self.visible().clone()),
-            Some(_) => run_steps(self.passing_in_steps(filter, &mut Pacer::default()), is_cancelled),
+            Some(_) => run_steps(self.passing_in_steps(filter, &mut Pacer::without_limit()), is_cancelled),
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use tideline_kernels::Isa;
 use tideline_model::{
-    Change, DocId, Filter, Pacer, Presence, Qualifier, Result, Schema, Scope, Snapshot, Statistics,
+    Change, DocId, Filter, Pacer, Presence, Qualifier, Result, Room, Schema, Scope, Snapshot, Statistics,
     TextQuery, Tracing,
 };
 use tideline_postings::{DocSet, Postings, Term, TermLocation, look_up_some_for_lists, run_steps};
@@ -291,16 +291,16 @@ impl View {
     }
 
     /// This shard's share of the corpus statistics.
-    pub fn statistics(&self, query: &TextQuery) -> Result<Statistics> {
-        Self::statistics_of_each(&[self], query).pop().expect("one for each view")
+    pub fn statistics(&self, query: &TextQuery, room: &Room) -> Result<Statistics> {
+        Self::statistics_of_each(&[self], query, room).pop().expect("one for each view")
     }
 
     /// Like [`Self::statistics`], for several shards. This is quicker than asking each in turn,
     /// because their cache misses overlap.
-    pub fn statistics_of_each(views: &[&View], query: &TextQuery) -> Vec<Result<Statistics>> {
+    pub fn statistics_of_each(views: &[&View], query: &TextQuery, room: &Room) -> Vec<Result<Statistics>> {
         if let Some(among) = &query.among {
             let share = |view: &&View| {
-                run_steps(view.statistics_among(query, among, &mut Pacer::default()), &|| false)
+                run_steps(view.statistics_among(query, among, &mut Pacer::within(room)), &|| false)
             };
             return views.iter().map(share).collect();
         }

@@ -190,7 +190,8 @@ impl Node {
         let is_wanted =
             |isa: &Isa| format!("{isa:?}").to_lowercase().contains(&setting("ISA", "?".to_owned()));
         let isa = Isa::available().find(is_wanted).unwrap_or(Isa::best());
-        let engine = Engine::with_settings(tideline_scan::Settings { isa, threads: 1, ..Default::default() });
+        let engine = Engine::with_settings(tideline_scan::Settings { isa, threads: 1, ..Default::default() })
+            .within(tideline_model::Room::without_limit());
         let (nodes, mut running) = (setting("NODES", 1), JoinSet::new());
         let (mut sum, mut segments) = (0, Vec::new());
         for (number, search) in (0u64..).zip(searches) {
@@ -235,7 +236,9 @@ async fn scan(engine: Engine, views: Vec<View>, mut query: ShardQuery, nodes: u3
     let share = f64::from(query.limit) / f64::from(nodes);
     query.limit = query.limit.min((share + 4.4 * share.sqrt() + 2.0).ceil() as u32);
     if let Some(text) = query.ranking.text() {
-        for share in View::statistics_of_each(&Vec::from_iter(&views), text) {
+        for share in
+            View::statistics_of_each(&Vec::from_iter(&views), text, &tideline_model::Room::without_limit())
+        {
             query.statistics.add(&share?);
         }
     }

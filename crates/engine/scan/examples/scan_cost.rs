@@ -58,7 +58,13 @@ async fn main() -> Result<()> {
     let planes = corpus.settings().dimensions as usize / PLANE_DIMENSIONS;
     let deep = Mix { kinds: vec![(Kind::Vector, 1)], depths: vec![(10_000, 1)], in_one_matter_percent: 0 };
     for _ in (0..planes).filter(|_| std::env::var_os("NO_SPARE_MEMORY").is_none()) {
-        run(&Engine::new(threads), &view, vec![query(&corpus, &queries, &view, &deep, 0, None)?], 1).await?;
+        run(
+            &Engine::new(threads).within(tideline_model::Room::without_limit()),
+            &view,
+            vec![query(&corpus, &queries, &view, &deep, 0, None)?],
+            1,
+        )
+        .await?;
         shard.pin_wanted(|_| true)?;
     }
     let matter = Filter::In { attribute: "matter".into(), values: [Value::Keyword("m018".into())].into() };
@@ -86,7 +92,8 @@ async fn main() -> Result<()> {
     }
     let times = std::env::var("TIMES").map_or(1, |it| it.parse().expect("a number"));
     for isa in Isa::available() {
-        let engine = Engine::with_settings(tideline_scan::Settings { isa, threads, ..Default::default() });
+        let engine = Engine::with_settings(tideline_scan::Settings { isa, threads, ..Default::default() })
+            .within(tideline_model::Room::without_limit());
         for (name, mix, filter) in &cases {
             for (together, searches) in [(1, 48 * times), (96, 960 * times)] {
                 let line = format!("{isa:?} {name}, {together} at a time:");
@@ -177,6 +184,10 @@ fn query(
         let words = passage.split_whitespace().take(words.parse().expect("a number"));
         *text = TextQuery::new(&Vec::from_iter(words).join(" "));
     }
-    let statistics = ranking.text().map(|text| view.statistics(text)).transpose()?.unwrap_or_default();
+    let statistics = ranking
+        .text()
+        .map(|text| view.statistics(text, &tideline_model::Room::without_limit()))
+        .transpose()?
+        .unwrap_or_default();
     Ok(ShardQuery { ranking, statistics, filter, after: None, limit, count: false })
 }

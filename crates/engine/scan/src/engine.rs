@@ -52,12 +52,12 @@ impl Engine {
             settings,
             turns,
             places: Arc::new(Semaphore::new(settings.max_searches)),
-            room: Room::default(),
+            room: Room::NONE,
             vectors_read: Arc::default(),
         }
     }
 
-    /// The same engine, whose searches reserve their memory in `room`.
+    /// The same engine, whose searches reserve their memory in `room`. A new engine has none.
     pub fn within(self, room: Room) -> Self {
         Self { room, ..self }
     }

@@ -115,7 +115,8 @@ async fn main() -> Result<()> {
     let cores = std::thread::available_parallelism()?.get();
     let is_chosen = |isa: &Isa| arguments.isa.as_ref().is_none_or(|name| format!("{isa:?}").contains(name));
     let isa = Isa::available().find(is_chosen).context("this processor lacks that instruction set")?;
-    let engine = Engine::with_settings(tideline_scan::Settings { threads: cores, isa, ..Default::default() });
+    let engine = Engine::with_settings(tideline_scan::Settings { threads: cores, isa, ..Default::default() })
+        .within(tideline_model::Room::without_limit());
     let memory_bytes = arguments.memory_mib.map(|mib| mib << 20);
     let shard = Arc::new(Shard::open(&arguments.folder, engine, cores, memory_bytes).await?);
     println!(

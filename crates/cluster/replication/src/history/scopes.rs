@@ -241,6 +241,8 @@ impl History {
             }
             ScopeQuestion::Outside { scope, ids } => view.outside(&scope, ids).map(|it| encode(&it)),
             ScopeQuestion::Page { scope, after, erased_with } => {
+                /// What a change takes besides its content, above all for the map of its attributes.
+                const CHANGE_BYTES: u64 = 1 << 10;
                 // One id's history is never divided, so a page can be much larger than `bytes`.
                 let mut held = Vec::new();
                 let reduce = |number, change: Change| match &erased_with {
@@ -249,7 +251,7 @@ impl History {
                     }
                     None => {
                         let bytes = change.document().map_or(0, |document| 2 * document.total_bytes() as u64);
-                        held.push(memory.reserve(bytes, Purpose::Retention)?);
+                        held.push(memory.reserve(CHANGE_BYTES + bytes, Purpose::Retention)?);
                         Ok(change)
                     }
                 };

@@ -23,7 +23,7 @@ impl LeafTask {
             _ => self.view(part).await?,
         };
         Ok(match task {
-            Task::Statistics(text) => encode(&worker.statistics(&view, text, &self.room).await?),
+            Task::Statistics(text) => encode(&self.statistics(&view, text).await?),
             Task::Lifetimes => {
                 let (ids, room) = (part.ids.clone(), self.room.clone());
                 let lifetimes = move || {

@@ -138,11 +138,11 @@ impl LeafTask {
         text: Option<&Arc<TextQuery>>,
     ) -> Result<Statistics, (usize, Error)> {
         let is_quick = matches!(views, [view] if is_quick(view, text.map_or(&TextQuery::default(), |it| it)));
-        let (views, text) = (views.to_vec(), text.cloned());
+        let (views, text, room) = (views.to_vec(), text.cloned(), self.room.clone());
         if let Some(text) = &text
             && let Some(among) = &text.among
         {
-            let (text, among, mut pace) = (text.clone(), among.clone(), Pacer::within(&self.room));
+            let (text, among, mut pace) = (text.clone(), among.clone(), Pacer::within(&room));
             let count = async move {
                 let mut sum = Statistics::default();
                 for (place, view) in views.iter().enumerate() {
@@ -161,7 +161,7 @@ impl LeafTask {
                 return views.iter().enumerate().try_for_each(open).map(|()| sum);
             };
             for (place, share) in
-                View::statistics_of_each(&Vec::from_iter(&views), &text).into_iter().enumerate()
+                View::statistics_of_each(&Vec::from_iter(&views), &text, &room).into_iter().enumerate()
             {
                 sum.add(&share.map_err(|error| (place, error))?);
             }

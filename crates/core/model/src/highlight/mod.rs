@@ -45,7 +45,7 @@ pub fn highlights(
     rule: TokenRule,
     is_cancelled: &impl Fn() -> bool,
 ) -> Result<Vec<Range<usize>>> {
-    run_steps(highlights_in_steps(text, search, rule, &mut Pacer::default()), is_cancelled)
+    run_steps(highlights_in_steps(text, search, rule, &mut Pacer::without_limit()), is_cancelled)
 }
 
 /// Like [`highlights`], for a caller that does its own pausing and cancelling.
@@ -98,7 +98,7 @@ impl<'a> Highlighter<'a> {
     }
 
     pub fn marks(&self, text: &str, is_cancelled: &impl Fn() -> bool) -> Result<Marks> {
-        run_steps(self.marks_in_steps(text, &mut Pacer::default()), is_cancelled)
+        run_steps(self.marks_in_steps(text, &mut Pacer::without_limit()), is_cancelled)
     }
 
     /// A text may have tens of millions of tokens, so only those of one piece are kept, and as many more as the

@@ -43,10 +43,12 @@ fn page_of(steps: &[Step], is_confined: bool, before: Option<Snapshot>, limit: u
             Step::Delete => Change::Delete("".into()),
             Step::Purge => Change::Purge("".into()),
         };
-        run_steps(collector.add(Snapshot(number as u64), None, change, &mut Pacer::default()), &|| false)
-            .unwrap();
+        run_steps(collector.add(Snapshot(number as u64), None, change, &mut Pacer::without_limit()), &|| {
+            false
+        })
+        .unwrap();
     }
-    run_steps(collector.finish(&mut Pacer::default()), &|| false).unwrap()
+    run_steps(collector.finish(&mut Pacer::without_limit()), &|| false).unwrap()
 }
 
 /// Whether the document is marked after these steps, or `None` if there is none.
@@ -95,7 +97,7 @@ proptest! {
     ) {
         let query = query_of(is_confined, before.map(Snapshot), limit);
         let page = async |may_wait| {
-            let (mut collector, pace) = (RevisionCollector::new(&query)?, &mut Pacer::default());
+            let (mut collector, pace) = (RevisionCollector::new(&query)?, &mut Pacer::without_limit());
             for (number, change) in (0..).map(Snapshot).zip(changes.clone()) {
                 match may_wait {
                     true => collector.add(number, None, change, pace).await?,

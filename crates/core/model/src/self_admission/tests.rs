@@ -81,7 +81,7 @@ impl Rights {
     fn is_self_admitted(self, changes: impl Iterator<Item = (bool, Change)>) -> bool {
         let query = self.query();
         let replay = async {
-            let (mut rule, pace) = (SelfAdmission::new(&query)?, &mut Pacer::default());
+            let (mut rule, pace) = (SelfAdmission::new(&query)?, &mut Pacer::without_limit());
             for (is_own, change) in changes {
                 let by = Some(if is_own { "ada" } else { "bob" }.into());
                 rule.add(Some(&Author { at: Date::try_from(0).unwrap(), by, user: None }), change, pace)

@@ -67,7 +67,11 @@ fn kept_counts_follow_every_change_at_new_and_old_snapshots() {
             let scope =
                 rng.percent(30).then(|| Scope { attribute: "matter".into(), value: Value::Integer(1) });
             let search = Search { scope, ..Search::top(1, Ranking::Text(text.clone())) };
-            let counted = shard.view(at).within(search.scope.as_ref()).statistics(&text).unwrap();
+            let counted = shard
+                .view(at)
+                .within(search.scope.as_ref())
+                .statistics(&text, &tideline_model::Room::without_limit())
+                .unwrap();
             assert_eq!(counted, history.statistics(&search, at), "{search:?} at {at} of {round}");
         }
     }

@@ -166,7 +166,7 @@ fn steps_for_relatives(purged: usize, (versions, replaced): (u64, &str)) -> usiz
     };
     let steps = Cell::new(0);
     let never = || steps.replace(steps.get() + 1) == usize::MAX;
-    let found = run_steps(shard.view(last).relatives(&query, &mut Pacer::default()), &never).unwrap();
+    let found = run_steps(shard.view(last).relatives(&query, &mut Pacer::without_limit()), &never).unwrap();
     assert_eq!(
         (found.members.len(), found.purged.len(), found.untraced.len()),
         (1 + usize::from(replaced == "own"), 0, 0)

@@ -51,11 +51,12 @@ fn a_snapshot_is_found_to_show_something_hidden_exactly_if_it_does() {
                     BTreeSet::from_iter(shown.filter(|id| is_hidden(&world, id, &filter, earlier, now)));
                 let (view, expected) = (shard.view(now), !ids.is_empty());
                 let listed = run_steps(
-                    view.hidden_since(earlier, &filter, None, usize::MAX, &mut Pacer::default()),
+                    view.hidden_since(earlier, &filter, None, usize::MAX, &mut Pacer::without_limit()),
                     &|| false,
                 );
                 assert_eq!(listed, Ok(ids));
-                let found = run_steps(view.hides_any_of(earlier, &filter, &mut Pacer::default()), &|| false);
+                let found =
+                    run_steps(view.hides_any_of(earlier, &filter, &mut Pacer::without_limit()), &|| false);
                 assert_eq!(found, Ok(expected), "seed {seed}, from {earlier} to {now}, {filter:?}");
                 outcomes[usize::from(expected)] += 1;
             }

@@ -71,7 +71,7 @@ fn is_privileged(kept: &KeptVersion) -> bool {
 
 fn check_last_version(view: &View, id: &DocId, mut expected: LastVersion, query: &PastQuery) {
     if let LastVersion::Kept(kept) = &mut expected {
-        let (past, pace) = (past_of(kept), &mut Pacer::default());
+        let (past, pace) = (past_of(kept), &mut Pacer::without_limit());
         kept.past = Past::default();
         kept.earlier.clear();
         assert_eq!(run_steps(view.past_of(&kept.upserted, query, pace), &|| false), Ok(past), "{id}");
@@ -130,7 +130,8 @@ fn check(world: &mut World, view: &View) -> Vec<Standing> {
             (_, last) if last > since => Standing::Changed,
             _ => Standing::Unchanged,
         }));
-        let found = run_steps(view.standings(&ids, since, filter, &mut Pacer::default()), &|| false).unwrap();
+        let found =
+            run_steps(view.standings(&ids, since, filter, &mut Pacer::without_limit()), &|| false).unwrap();
         assert_eq!(found, expected, "since {since}, of {ids:?}");
         checked.extend(found);
     }

@@ -44,8 +44,11 @@ fn steps(view: &View, filter: Filter) -> usize {
     let query = TallyQuery { filter: Some(filter), columns, ..TallyQuery::default() };
     let steps = Cell::new(0);
     let never = || steps.replace(steps.get() + 1) == usize::MAX;
-    let tallies =
-        run_steps(view.tally(&query, &mut Default::default(), &mut Pacer::default()), &never).unwrap();
+    let tallies = run_steps(
+        view.tally(&query, &mut tideline_model::Room::without_limit().held(), &mut Pacer::without_limit()),
+        &never,
+    )
+    .unwrap();
     assert!(tallies[0].counts.iter().map(|entry| entry.1).eq([2; OWN / 2]));
     steps.get()
 }
@@ -85,8 +88,14 @@ fn a_matter_counts_just_the_few_values_that_are_asked_for() {
         let columns =
             vec![TallyColumn { source: TallySource::Attribute("family".into()), period: None, selection }];
         let query = TallyQuery { columns, ..TallyQuery::default() };
-        let tallies =
-            run_steps(view.tally(&query, &mut Default::default(), &mut Pacer::default()), &|| false);
+        let tallies = run_steps(
+            view.tally(
+                &query,
+                &mut tideline_model::Room::without_limit().held(),
+                &mut Pacer::without_limit(),
+            ),
+            &|| false,
+        );
         assert_eq!(Vec::from_iter(tallies.unwrap()[0].counts.iter().map(|entry| entry.1)), counts);
     }
 }

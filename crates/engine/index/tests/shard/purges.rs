@@ -31,7 +31,10 @@ fn check(world: &mut World, shard: &ShardStore, purged: &BTreeSet<DocId>) {
         assert_eq!(refusal, (lost > 0).then_some(ErrorCode::SnapshotPurged), "at {at}");
         let (remains, missing) = view.remains();
         let search = Search::top(1, Ranking::Text(text.clone()));
-        assert_eq!((remains.statistics(&text).unwrap(), missing), (left.statistics(&search, at), lost));
+        assert_eq!(
+            (remains.statistics(&text, &tideline_model::Room::without_limit()).unwrap(), missing),
+            (left.statistics(&search, at), lost)
+        );
         if let Some(scope) = world.adversary.scope() {
             let in_scope =
                 |history: &History| history.live(at).filter(|it| scope.contains(&it.document)).count();
@@ -292,7 +295,7 @@ fn an_erased_document_is_found_by_the_families_that_it_was_in() {
         }
         drop(shard);
         let (view, sought) = (open().view(Snapshot(3)), ["f", "h", "x"].map(|it| Kin::of("family", it)));
-        let found = run_steps(view.erased_with_kin(&sought, &mut Pacer::default()), &|| false).unwrap();
+        let found = run_steps(view.erased_with_kin(&sought, &mut Pacer::without_limit()), &|| false).unwrap();
         let found = BTreeSet::from_iter(found.into_iter().map(|it| (it.kin, it.id, it.scope.into_value())));
         let expected = sought[..2].iter().map(|&kin| (kin, "a".into(), is_scoped.then(|| keyword("a"))));
         assert_eq!(found, expected.filter(|_| keeps_kin).collect());

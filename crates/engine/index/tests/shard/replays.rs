@@ -45,7 +45,7 @@ fn check_hiding(world: &mut World, view: &View) {
         Filter::Not(Box::new(Filter::In { attribute: "tags".into(), values: values.into_iter().collect() }));
     let mut shown = world.history.live(earlier).filter(|it| passes(&filter, it));
     let expected = shown.any(|it| is_hidden(world, &it.document.id, &filter, earlier, view.snapshot()));
-    let found = run_steps(view.hides_any_of(earlier, &filter, &mut Pacer::default()), &|| false);
+    let found = run_steps(view.hides_any_of(earlier, &filter, &mut Pacer::without_limit()), &|| false);
     assert_eq!(found, Ok(expected), "from {earlier} to {}", view.snapshot());
 }
 
@@ -63,7 +63,7 @@ async fn replay(view: &View, pace: &mut Pacer) -> Result<()> {
 
 /// Begins a replay, and stops it after so many steps. Returns whether it had ended by then.
 fn replay_for(view: View, steps: u64) -> bool {
-    let mut replay = Steps::new(async move { replay(&view, &mut Pacer::default()).await });
+    let mut replay = Steps::new(async move { replay(&view, &mut Pacer::without_limit()).await });
     (0..steps).find_map(|_| replay.step()).map(Result::unwrap).is_some()
 }
 

@@ -113,7 +113,7 @@ impl Review {
         let shown = |at| self.history.live(at).map(|it| passes(&filter, it));
         let expected = shown(earlier).zip(shown(now)).any(|(then, now)| then && !now);
         let view = self.shard.view(now);
-        let found = run_steps(view.hides_any_of(earlier, &filter, &mut Pacer::default()), &|| false);
+        let found = run_steps(view.hides_any_of(earlier, &filter, &mut Pacer::without_limit()), &|| false);
         assert_eq!(found, Ok(expected), "from {earlier} to {now}");
     }
 

@@ -98,9 +98,12 @@ fn tally(
 ) -> Tally {
     let columns = vec![TallyColumn { source: TallySource::Attribute(name.into()), period, selection }];
     let query = TallyQuery { columns, ..query };
-    run_steps(view.tally(&query, &mut Default::default(), &mut Pacer::default()), &|| false)
-        .unwrap()
-        .remove(0)
+    run_steps(
+        view.tally(&query, &mut tideline_model::Room::without_limit().held(), &mut Pacer::without_limit()),
+        &|| false,
+    )
+    .unwrap()
+    .remove(0)
 }
 
 /// How many of the documents hold each value.
@@ -184,8 +187,15 @@ fn a_tally_of_tokens_counts_the_documents_that_hold_each() {
         let columns =
             vec![TallyColumn { source, period: None, selection: TallySelection::Commonest(u32::MAX) }];
         let query = TallyQuery { columns, ..TallyQuery::default() };
-        let tallies =
-            run_steps(view.tally(&query, &mut Default::default(), &mut Pacer::default()), &|| false).unwrap();
+        let tallies = run_steps(
+            view.tally(
+                &query,
+                &mut tideline_model::Room::without_limit().held(),
+                &mut Pacer::without_limit(),
+            ),
+            &|| false,
+        )
+        .unwrap();
         assert_eq!(tallies[0].counts, Counts::from_iter(expected));
     });
 }
@@ -195,7 +205,7 @@ fn a_shards_share_of_a_fingerprint_is_that_of_its_families() {
     for_many_views(|world, view, filter| {
         let families = Counts::from_iter(count(&passing(world, view, filter), "custodian", None));
         let related = Filter::related("custodian", filter.clone());
-        let share = run_steps(view.related_share(&related, &mut Pacer::default()), &|| false);
+        let share = run_steps(view.related_share(&related, &mut Pacer::without_limit()), &|| false);
         assert_eq!(share, Ok(families.fingerprint()));
     });
 }

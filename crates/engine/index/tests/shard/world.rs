@@ -101,12 +101,13 @@ impl World {
         for _ in 0..3 {
             let text = TextQuery::new(&self.adversary.text());
             let expected = self.history.statistics(&Search::top(1, Ranking::Text(text.clone())), at);
-            assert_eq!(view.statistics(&text)?, expected, "at {at}");
+            assert_eq!(view.statistics(&text, &tideline_model::Room::without_limit())?, expected, "at {at}");
             let scoped =
                 Search { scope: self.adversary.scope(), ..Search::top(1, Ranking::Text(text.clone())) };
             let expected = self.history.statistics(&scoped, at);
             assert_eq!(
-                view.within(scoped.scope.as_ref()).statistics(&text)?,
+                view.within(scoped.scope.as_ref())
+                    .statistics(&text, &tideline_model::Room::without_limit())?,
                 expected,
                 "at {at} in {:?}",
                 scoped.scope
@@ -116,7 +117,9 @@ impl World {
             if AccessFilter::new(filter.clone()).is_ok() {
                 let text = TextQuery { among: Some(filter.into()), ..text };
                 let search = Search { query: Ranking::Text(text.clone()).into(), ..scoped };
-                let counted = view.within(search.scope.as_ref()).statistics(&text)?;
+                let counted = view
+                    .within(search.scope.as_ref())
+                    .statistics(&text, &tideline_model::Room::without_limit())?;
                 assert_eq!(counted, self.history.statistics(&search, at), "{search:?} at {at}");
             }
             let id = self.adversary.id();

@@ -131,7 +131,7 @@ impl Matcher {
 
 impl Postings {
     /// The members of `within` that match. It fails with `incomplete` soon after `is_cancelled`
-    /// returns true.
+    /// returns true. It reserves nothing, so it is for tests.
     pub fn matching(
         &self,
         expression: &Match,
@@ -139,9 +139,9 @@ impl Postings {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<DocSet> {
         let work = async {
-            let pace = &mut Pacer::default();
+            let pace = &mut Pacer::without_limit();
             let matcher =
-                Matcher::within(self, Condition::Match(expression), within, Held::default(), pace).await?;
+                Matcher::within(self, Condition::Match(expression), within, pace.room.held(), pace).await?;
             matcher.matching(self, within.clone(), pace).await
         };
         run_steps(work, is_cancelled)

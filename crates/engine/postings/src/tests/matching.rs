@@ -156,7 +156,7 @@ let all = DocSet::range(subjects.all());
 let within = random_set(rng, corpus.all());
         let mut counts = BTreeMap::new();
 let mut expected = BTreeMap::new();
-        let (held, pace) = (&mut Default::default(), &mut Pacer::default());
+        let (held, pace) = (&mut tideline_model::Room::without_limit().held(), &mut Pacer::without_limit());
         run_steps(corpus.postings.count_fitting_tokens(None, &pattern, &within, &mut counts, held, pace), &|| false).unwrap();
         for token in within.iter().flat_map(|it| BTreeSet::from_iter(&corpus.tokens[it as usize])) {
             if pattern.matches(token) {
@@ -170,9 +170,9 @@ let mut expected = BTreeMap::new();
 /// Runs the two phases separately, and confirms only the candidates that are in `some`.
 fn in_two_phases(postings: &Postings, expression: &Match, within: &DocSet, some: &DocSet) -> DocSet {
     let work = async {
-        let pace = &mut Pacer::default();
+        let pace = &mut Pacer::without_limit();
         let matcher =
-            Matcher::within(postings, Condition::Match(expression), within, Default::default(), pace).await?;
+            Matcher::within(postings, Condition::Match(expression), within, pace.room.held(), pace).await?;
         let candidates = matcher.candidates(postings, within.clone(), pace).await?;
         matcher.confirm(postings, candidates.and(some), pace).await
     };

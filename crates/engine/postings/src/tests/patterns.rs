@@ -49,8 +49,7 @@ fn matching(postings: &Postings, pattern: &Pattern, within: &DocSet, room: &Room
     let work = async {
         let pace = &mut Pacer::within(room);
         let matcher =
-            Matcher::within(postings, Condition::Match(&expression), within, Default::default(), pace)
-                .await?;
+            Matcher::within(postings, Condition::Match(&expression), within, room.held(), pace).await?;
         matcher.matching(postings, within.clone(), pace).await
     };
     let found = run_steps(work, &|| steps.replace(steps.get() + 1) == usize::MAX).unwrap();
@@ -77,7 +76,7 @@ proptest! {
             let matter = DocSet::range(start..corpus.all().end.min(start + length));
             let within = if rng.random_bool(0.3) { random_set(rng, corpus.all()) } else { matter };
             let pattern = random_pattern(rng);
-            let (found, _) = matching(&corpus.postings, &pattern, &within, &Room::default());
+            let (found, _) = matching(&corpus.postings, &pattern, &within, &Room::without_limit());
             assert_eq!(found, holders(&corpus, &pattern, &within), "{pattern:?}");
 
             let pair = [pattern.clone(), Pattern::Wildcard(["?*", "*a", "=*"].choose(rng).unwrap().to_string())];
@@ -87,7 +86,7 @@ proptest! {
             assert!(found.iter().eq(expected), "{pair:?}");
 
             let (mut counts, mut expected) = (BTreeMap::new(), BTreeMap::new());
-            let (held, pace) = (&mut Default::default(), &mut Pacer::default());
+            let (held, pace) = (&mut tideline_model::Room::without_limit().held(), &mut Pacer::without_limit());
             run_steps(corpus.postings.count_fitting_tokens(None, &pattern, &within, &mut counts, held, pace), &|| false).unwrap();
             let tokens = within.iter().flat_map(|it| BTreeSet::from_iter(&corpus.tokens[it as usize]));
             tokens.filter(|it| pattern.matches(it)).for_each(|it| *expected.entry(it.clone()).or_default() += 1);
@@ -116,7 +115,7 @@ fn zones_are_made_only_with_memory_and_to_the_end_and_then_save_the_work() {
     postings.matching(&Match::Phrase(vec![pattern.clone()]), &matter, &is_cancelled).unwrap_err();
     assert!(postings.zones.get().is_none());
 
-    assert_eq!(matching(postings, &pattern, &matter, &Room::default()).0, expected);
+    assert_eq!(matching(postings, &pattern, &matter, &Room::without_limit()).0, expected);
     assert!(postings.copied_bytes() >= bytes + postings.zones.heap_bytes() && postings.zones.get().is_some());
     let (found, steps) = matching(postings, &pattern, &matter, &full);
     assert_eq!(found, expected);

@@ -252,7 +252,7 @@ async fn copies_of_a_vector_keep_their_own_text_scores() {
     };
     let mut twin = Twin::new(&schema);
     twin.write(&Write::new((0..12_000).map(copy).collect()));
-    let engines = [Engine::new(1)];
+    let engines = [Engine::new(1).within(tideline_model::Room::without_limit())];
     let adversary = &mut Adversary::new(0);
     for seed in 0..20 {
         let weights = Weights { text: 0.01 * (1 + seed) as f32, vector: 1.0 };
@@ -294,7 +294,7 @@ async fn a_wrong_speculative_cutoff_loses_no_hit() {
     }
     // For one of these the first slice, which has no speculative cutoff yet, holds half the hits.
     // The scores are tiny, so that no tolerance can hide in a comparison with the speculative cutoff.
-    let engine = Engine::with_settings(Settings { slice_rows: 256, ..Settings::small() });
+    let engine = crate::twin::engine(Settings { slice_rows: 256, ..Settings::small() });
     for axis in 0..8 {
         let vector = (0..8).map(|i| if i == axis { 1e-9 } else { 0.0 }).collect();
         let search = Search::top(200, Ranking::Vector(vector));

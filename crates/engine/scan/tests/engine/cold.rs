@@ -48,7 +48,7 @@ async fn search(engine: &Engine, case: &Case) -> Result<ShardHits> {
 #[tokio::test(start_paused = true)]
 async fn a_search_that_waits_for_the_disk_holds_no_thread_and_no_place_once_it_is_dropped() {
     let twin = cold_shard(300, 1000 * HOUR);
-    let engine = Engine::with_settings(Settings { max_searches: 2, ..Settings::small() });
+    let engine = crate::twin::engine(Settings { max_searches: 2, ..Settings::small() });
     let (slow, listing) = (case(&twin, by_vector()), case(&twin, Ranking::Listing));
     for _ in 0..3 {
         let beside = async {
@@ -65,7 +65,7 @@ async fn a_search_that_waits_for_the_disk_holds_no_thread_and_no_place_once_it_i
 async fn more_duplicates_than_may_wait_for_a_slow_disk_give_the_right_answer() {
     let twin = cold_shard(150_000, HOUR);
     let (case, context) = (case(&twin, by_vector()), RequestContext::new(Account::default()));
-    let engine = Engine::with_settings(Settings { slice_rows: 256, ..Settings::small() });
+    let engine = crate::twin::engine(Settings { slice_rows: 256, ..Settings::small() });
     assert_eq!(context.clone().scope(search(&engine, &case)).await, Ok(case.unadvised()));
     assert!((1..2000).contains(&context.disk_reads()), "copies share a read: {}", context.disk_reads());
 }
@@ -75,7 +75,7 @@ async fn a_few_vectors_that_are_not_cached_are_swept_after_all() {
     let twin = cold_shard(100, HOUR);
     let case = twin.case(&Search::top(60, by_vector()), twin.shard.applied()).unwrap();
     let context = RequestContext::new(Account::default());
-    let engine = Engine::with_settings(Settings { most_unswept_rows: 2048, ..Settings::small() });
+    let engine = crate::twin::engine(Settings { most_unswept_rows: 2048, ..Settings::small() });
     assert_eq!(context.clone().scope(search(&engine, &case)).await, Ok(case.unadvised()));
     assert!((1..10).contains(&context.disk_reads()), "copies share a read: {}", context.disk_reads());
 }
@@ -93,7 +93,7 @@ async fn vectors_that_are_not_swept_lose_no_hit_that_ties_with_the_threshold() {
     };
     twin.write(&Write::new((0..100).map(upsert).collect()));
     let engine =
-        Engine::with_settings(Settings { slice_rows: 256, most_unswept_rows: 2048, ..Settings::small() });
+        crate::twin::engine(Settings { slice_rows: 256, most_unswept_rows: 2048, ..Settings::small() });
     let case = twin.case(&Search::top(60, by_vector()), twin.shard.applied()).unwrap();
     assert_eq!(search(&engine, &case).await, Ok(case.unadvised()));
 }
@@ -111,7 +111,12 @@ async fn a_vector_that_is_damaged_or_unreadable_fails_the_search_by_its_place() 
             true => twin.disk.set_unreadable(&path, Some(offset)),
             false => twin.disk.flip_bit(&path, 8 * offset as u64),
         }
-        let error = search(&Engine::inline(), &case(&twin, by_vector())).await.unwrap_err();
+        let error = search(
+            &Engine::inline().within(tideline_model::Room::without_limit()),
+            &case(&twin, by_vector()),
+        )
+        .await
+        .unwrap_err();
         assert_eq!(error.code, ErrorCode::CorruptData);
         assert!(error.message.contains(&format!("bytes {:?} of the file", offset..offset + 8)), "{error}");
     }

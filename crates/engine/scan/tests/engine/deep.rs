@@ -13,7 +13,7 @@ use tideline_model::{
     Snapshot, TextQuery,
 };
 use tideline_runtime::Disk;
-use tideline_scan::{Engine, Settings};
+use tideline_scan::Settings;
 use tideline_scheduler::{Account, RequestContext};
 
 use crate::sharing::run_together;
@@ -56,7 +56,7 @@ async fn deep_searches_that_share_their_sweeps_lose_no_hit() {
     }));
     for (seed, isa) in (0..).zip(Isa::available()) {
         let (threads, slice_rows) = [(1, 4096), (3, 1024)][seed as usize % 2];
-        let engine = Engine::with_settings(Settings { threads, isa, slice_rows, ..Settings::small() });
+        let engine = crate::twin::engine(Settings { threads, isa, slice_rows, ..Settings::small() });
         run_together(&engine, &cases, seed).await;
     }
 }
@@ -81,7 +81,7 @@ async fn a_damaged_vector_is_not_scored_with_those_that_are_read_together() {
         twin.reopen();
         let vector = long.passages[passage].vector.clone();
         let bytes = Vec::from_iter(vector.iter().flat_map(|value| value.to_le_bytes()));
-        let engine = Engine::with_settings(Settings { slice_rows: 4096, ..Settings::small() });
+        let engine = crate::twin::engine(Settings { slice_rows: 4096, ..Settings::small() });
         let search = Search::top(5000, Ranking::Vector(vector));
         let case = twin.case(&search, Snapshot(1)).unwrap();
         let answer = engine.search(case.view.clone(), case.query.clone(), Arc::new(NoAdvice)).await;
@@ -151,7 +151,7 @@ async fn a_paused_sweep_is_ended_although_its_leader_has_been_cancelled() {
     twin.write(&schema.validate_write(corpus.write(0..500)).unwrap());
     let case = twin.case(&schema.validate_search(corpus.search(&mix, 0).1).unwrap(), Snapshot(1)).unwrap();
     for staying in [0, COMPANY / 2, COMPANY - 1] {
-        let engine = Engine::with_settings(Settings { threads: 1, slice_rows: 512, ..Settings::small() });
+        let engine = crate::twin::engine(Settings { threads: 1, slice_rows: 512, ..Settings::small() });
         let company = Arc::<Company>::default();
         let searches = join_all((0..COMPANY).map(|user| {
             let member = Member { company: company.clone(), questions: 0.into(), stays: user == staying };

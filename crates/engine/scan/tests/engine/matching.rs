@@ -9,7 +9,7 @@ use tideline_model::{
     Advisor, AttributeKind, Change, Document, Edit, ErrorCode, Filter, Match, Operation, Patch, RankKey,
     Ranking, Schema, Score, Search, Snapshot, Sort, SortKey, TextQuery, Value, Write,
 };
-use tideline_scan::{Engine, Settings};
+use tideline_scan::Settings;
 
 use crate::against_reference::check_search;
 use crate::twin::{Twin, engines};
@@ -156,7 +156,7 @@ async fn a_sort_by_a_patched_attribute_can_be_cancelled_while_its_column_is_buil
     let first = sort.rank_key(SortKey { value: Some(&Value::Integer(1).key()), id: "1" });
     let search = Search::top(1, Ranking::Sorted(sort));
     let case = twin.case(&search, Snapshot(2)).unwrap();
-    let engine = Engine::with_settings(Settings { slice_rows: 1 << 14, ..Settings::small() });
+    let engine = crate::twin::engine(Settings { slice_rows: 1 << 14, ..Settings::small() });
     let run = |turns| {
         engine.search(case.view.clone(), case.query.clone(), Arc::new(CancelsAfter(AtomicU32::new(turns))))
     };
@@ -173,7 +173,7 @@ async fn a_costly_expression_takes_many_turns_and_can_be_cancelled_between_them(
     let costly = matching(&vec!["w* W/1 w*"; 50].join(" AND "));
     let search = Search { filter: Some(costly), count: true, ..Search::top(1, Ranking::Listing) };
     let case = twin().case(&search, Snapshot(3)).unwrap();
-    let engine = Engine::with_settings(Settings { slice_rows: 1 << 14, ..Settings::small() });
+    let engine = crate::twin::engine(Settings { slice_rows: 1 << 14, ..Settings::small() });
     let run = |turns| {
         engine.search(case.view.clone(), case.query.clone(), Arc::new(CancelsAfter(AtomicU32::new(turns))))
     };

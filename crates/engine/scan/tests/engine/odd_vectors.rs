@@ -6,7 +6,7 @@ use tideline_model::{
     Change, Document, Filter, Metric, Passage, Ranking, Schema, Score, Search, Snapshot, TextQuery, Weights,
     Write,
 };
-use tideline_scan::{Engine, Settings};
+use tideline_scan::Settings;
 
 use crate::against_reference::check_search;
 use crate::sharing::run_together;
@@ -183,7 +183,7 @@ async fn vectors_and_weights_of_any_size_lose_no_hit() {
         }
         for isa in Isa::available() {
             let settings = Settings { threads: 2, isa, slice_rows: 1024, ..Settings::small() };
-            run_together(&Engine::with_settings(settings), &cases, seed).await;
+            run_together(&crate::twin::engine(settings), &cases, seed).await;
         }
     }
     assert!(2 * with_basis >= seeds.count(), "only {with_basis} corpora got a basis");

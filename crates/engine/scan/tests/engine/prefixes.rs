@@ -6,7 +6,7 @@ use tideline_corpus::{Adversary, Corpus, Kind, Mix, SeededRng, Shape};
 use tideline_model::{
     Change, Document, Filter, Metric, Query, Ranking, Schema, Search, Snapshot, TextQuery, Weights, Write,
 };
-use tideline_scan::{Engine, Settings};
+use tideline_scan::Settings;
 
 use crate::against_reference::check_search;
 use crate::sharing::run_together;
@@ -97,7 +97,7 @@ async fn more_searches_than_fit_one_pass_lose_no_hit() {
     let case = |number| twin.case(&search(1000 + number), Snapshot(1 + number % WRITES));
     let cases: Vec<_> = (0..200).filter_map(case).collect();
     for (threads, slice_rows) in [(1, 256), (3, 64), (2, 2048)] {
-        let engine = Engine::with_settings(Settings { threads, slice_rows, ..Settings::small() });
+        let engine = crate::twin::engine(Settings { threads, slice_rows, ..Settings::small() });
         run_together(&engine, &cases, threads as u64).await;
     }
 }
@@ -126,7 +126,7 @@ async fn queries_that_stream_the_late_planes_lose_no_hit() {
         }
         twin.case(&schema.validate_search(search).unwrap(), Snapshot(1))
     }));
-    let engine = Engine::with_settings(Settings { threads: 2, slice_rows: 1024, ..Settings::small() });
+    let engine = crate::twin::engine(Settings { threads: 2, slice_rows: 1024, ..Settings::small() });
     run_together(&engine, &cases, 2).await;
 }
 

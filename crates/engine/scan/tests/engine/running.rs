@@ -103,7 +103,7 @@ fn with_many_terms(twin: &Twin) -> Case {
 }
 
 fn one_thread() -> Engine {
-    Engine::with_settings(Settings { threads: 1, ..Settings::small() })
+    crate::twin::engine(Settings { threads: 1, ..Settings::small() })
 }
 
 /// Starts a long search and returns once its first report has blocked the engine's only thread.
@@ -149,7 +149,8 @@ async fn a_short_search_does_not_wait_for_a_long_one() {
     const TURN: Duration = Duration::from_millis(1);
     let twin = twin();
     for long_k in [5, 10_000] {
-        let engine = Engine::on(Scheduler::simulated(1, TURN), Settings { threads: 1, ..Settings::small() });
+        let engine = Engine::on(Scheduler::simulated(1, TURN), Settings { threads: 1, ..Settings::small() })
+            .within(tideline_model::Room::without_limit());
         let began = tokio::time::Instant::now();
         let ended = async |case: Case, after| {
             tokio::time::sleep(after).await;
@@ -203,7 +204,7 @@ async fn dropping_a_search_stops_it() {
 #[tokio::test]
 async fn a_full_engine_refuses_until_a_search_ends() {
     let twin = twin();
-    let engine = Engine::with_settings(Settings { threads: 1, max_searches: 1, ..Settings::small() });
+    let engine = crate::twin::engine(Settings { threads: 1, max_searches: 1, ..Settings::small() });
     let (long, gate, _) = start_blocked(&engine, case(&twin, 5, 2)).await;
     let short = case(&twin, 5, 1);
     let search = || engine.search(short.view.clone(), short.query.clone(), Arc::new(NoAdvice));
@@ -239,7 +240,7 @@ async fn a_damaged_vector_fails_the_search_that_reads_it() {
 #[tokio::test]
 async fn a_panic_fails_its_own_search_alone() {
     let case = case(&twin(), 5, 2);
-    let engine = Engine::with_settings(Settings { threads: 2, ..Settings::small() });
+    let engine = crate::twin::engine(Settings { threads: 2, ..Settings::small() });
     let search = |advisor: Arc<dyn Advisor>| engine.search(case.view.clone(), case.query.clone(), advisor);
     for _ in 0..3 {
         let advisor = watcher(|report| if report == 40 { panic!("planted") } else { false });
@@ -259,7 +260,7 @@ async fn a_vector_of_another_length_is_refused() {
 #[tokio::test]
 async fn no_vector_is_read_before_the_last_cutoff_which_spares_most_of_them() {
     let case = case(&twin(), 100, 2);
-    for engine in [Engine::inline(), one_thread()] {
+    for engine in [Engine::inline().within(tideline_model::Room::without_limit()), one_thread()] {
         let advisor =
             Arc::new(LateAdvisor { last: Some(case.all.hits[4].clone()), ..LateAdvisor::default() });
         let answer = engine.search(case.view.clone(), case.query.clone(), advisor.clone()).await.unwrap();

@@ -9,7 +9,7 @@ use tideline_model::{
     Advisor, Change, Document, Filter, Passage, RankKey, Ranking, Score, Search, Snapshot, TextQuery, Value,
     Weights, Write,
 };
-use tideline_scan::{Engine, Settings};
+use tideline_scan::Settings;
 
 use crate::twin::{Case, Twin};
 
@@ -80,7 +80,7 @@ fn twin(passages: usize) -> Twin {
 /// The best first. Each must be reached by the hit of its rank.
 async fn seeds(isa: Isa, case: &Case) -> Vec<f32> {
     let (engine, listener) =
-        (Engine::with_settings(Settings { isa, ..Settings::small() }), Arc::<Listener>::default());
+        (crate::twin::engine(Settings { isa, ..Settings::small() }), Arc::<Listener>::default());
     let answer = engine.search(case.view.clone(), case.query.clone(), listener.clone()).await;
     assert_eq!(answer.unwrap(), case.unadvised(), "{isa:?}");
     let mut seeds = std::mem::take(&mut *listener.0.lock());

@@ -15,7 +15,7 @@ use crate::running::{LateAdvisor, watcher};
 use crate::twin::{Case, Twin};
 
 fn engine(threads: usize, slice_rows: u32) -> Engine {
-    Engine::with_settings(Settings { threads, slice_rows, ..Settings::small() })
+    crate::twin::engine(Settings { threads, slice_rows, ..Settings::small() })
 }
 
 /// Each case is first cancelled part of the way, or dropped, or neither, and then checked.

@@ -28,7 +28,7 @@ pub fn engines() -> Vec<Engine> {
     let shapes = [(0, 4), (0, 16), (0, 1 << 14), (3, 16), (2, 256)];
     let with =
         |isa| shapes.map(|(threads, slice_rows)| Settings { threads, isa, slice_rows, ..Settings::small() });
-    Isa::available().flat_map(with).map(Engine::with_settings).collect()
+    Isa::available().flat_map(with).map(engine).collect()
 }
 
 fn open(disk: &Arc<MemoryDisk>, schema: &Schema) -> ShardStore {
@@ -71,8 +71,8 @@ impl Twin {
         if let Some(text) = ranking.text() {
             let reversed = TextQuery { terms: text.terms.iter().rev().cloned().collect(), ..text.clone() };
             match (snapshot.0 + u64::from(search.k)) % 3 {
-                0 => _ = view.statistics(text),
-                1 => _ = view.statistics(&reversed),
+                0 => _ = view.statistics(text, &tideline_model::Room::without_limit()),
+                1 => _ = view.statistics(&reversed, &tideline_model::Room::without_limit()),
                 _ => {}
             }
         }
@@ -101,4 +101,9 @@ impl Case {
             assert!(floor.is_some_and(|floor| withheld > floor), "{label}: {floor:?} hides {withheld:?}");
         }
     }
+}
+
+/// An engine whose searches have all the memory that they want.
+pub fn engine(settings: Settings) -> Engine {
+    Engine::with_settings(settings).within(tideline_model::Room::without_limit())
 }

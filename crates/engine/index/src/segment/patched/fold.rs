@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tideline_model::Result;
 use tideline_postings::DocSet;
 
-use super::columns::{Draft, STEP_EFFORT, Source};
+use super::draft::{Draft, STEP_EFFORT, Source};
 use crate::segment::Column;
 use crate::segment::column::{Filling, HolderCounts};
 

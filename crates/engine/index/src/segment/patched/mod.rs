@@ -11,6 +11,7 @@
 
 mod columns;
 mod decisions;
+mod draft;
 mod fold;
 mod log;
 mod of_document;
@@ -29,8 +30,9 @@ use parking_lot::Mutex;
 use tideline_model::{Edit, Operation, Result, Snapshot, Value};
 use tideline_postings::{DROPPED, DocSet, Pacer};
 
-pub(crate) use columns::PatchedColumns;
-use columns::{Cache, STEP_EFFORT, Source};
+use columns::Cache;
+pub(crate) use draft::PatchedColumns;
+use draft::{STEP_EFFORT, Source};
 use log::Log;
 pub(crate) use log::logged_bytes;
 pub(crate) use of_document::DocumentPatches;

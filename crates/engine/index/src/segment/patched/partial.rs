@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tideline_model::{Result, Snapshot};
 use tideline_postings::DocSet;
 
-use super::columns::{Draft, PatchedColumns, STEP_EFFORT, Source};
+use super::draft::{Draft, PatchedColumns, STEP_EFFORT, Source};
 use super::rows::{PatchReader, SharedOperations};
 use super::{Attribute, Patched};
 
