@@ -19,3 +19,38 @@ Testers of 0.9.0 took nodes past their limits, or silenced them, in six ways tha
 
 While a node runs, the old fold serves searches until the new one is done. That copy is what a checkpoint reserves, and what a patch needs room for.
 With 1,600 shards on 400 nodes, a file of a million documents with 240 tags each has a fold of 1 GB, and 0.9.0 took 3 more for each that it made, several at a time.
+
+## No default
+
+`Room` and `Pacer` no longer implement `Default`. An empty `Held` and a new `Engine` have `Room::NONE`, which refuses. Tests call `without_limit`, and `testing/tidy` keeps that name out of a node's crates.
+A cargo feature for tests would have been stricter, but it builds every crate twice, and `verify` needs the same functions without a node.
+The compiler then showed four uses in a node: statistics with `statistics_of` on small shards and in a rerun after a purge, the end of a term report, and the check of a slow node.
+
+## The sweep
+
+It is `crates/bin/tideline/tests/sweep`. The node runs in a child of the test program, so that the allocator counts nothing else, and so that it can be killed and started again.
+
+| question | options | choice |
+|---|---|---|
+| Memory | The process's size; or the allocator's count beside the charges | The count. The size depends on when pages are returned, and the charges' peak is in no metric. |
+| Work | Instructions; allocations; CPU time | Allocations, and CPU time for squares that allocate nothing, such as that of the marks. Our virtual machines have no counters of instructions. |
+| Sizes | One doubling; three | Three. The limit of 27 then lies far from both 8 and 64, and a busy machine changes CPU time by about 2. |
+| Fixed costs | A bound for each case; only the growth | The growth, with 6 MiB to spare. |
+
+Its first runs found these, beside the known ones:
+
+| case | at the larger size | cure |
+|---|---|---|
+| The history of a document with 3,200 tags | 54 times the allocations | [Patches are applied together](bugs/memory-and-time/bug-history-of-a-much-tagged-document.md). |
+| Facets on 640 tags of 3,000 documents | 11 MiB, with 0.5 reserved | The column was turned round only to learn that this didn't pay. Its mean length says so first, and it is reserved. |
+| A ranking of 32,000 words | 21 MiB, with 11 reserved | Terms and open lists are reserved. |
+| 16,000 hits with attributes, and a scope's history | 20 and 7 MiB, with 13 and 2.5 reserved | A map of attributes takes 768 bytes however little it holds. |
+| A page of history with 16,000 tiny documents | 28 MiB, with 17 reserved | Open. The page is bounded, but its maps are not counted. |
+| Facets over 256 shards | 10 KiB for each, unreserved | Reserved beyond 64 shards. |
+
+## What it doesn't show
+
+- It has one node, so no frames between nodes, no coordinators and no splits. It leaves out the routes of archives, which a test lists.
+- It compares the highest use with the highest charge, which need not fall at the same moment.
+- A long filter is still encoded and decoded on an async thread, in linear time. That is up to half of the work of a search with 200,000 values, and the sweep allows half.
+- A start takes about 17 KiB for each collection that no charge explains. A real node measures that.
