@@ -27,4 +27,4 @@ If the sentence's own call fails, as under a limit on calls, an answer of the la
 
 A lone search makes two calls where it made one, at the same time. A load makes one more for each request.
 
-A collection gets its sketch at its first use under cluster version 8. No archive has it, so a restored or following collection trusts the first model that it meets.
+A collection gets its sketch at its first use under cluster version 8. It trusts the model that it meets then. From there on its seals carry the sketch to a restore or a second site.

@@ -82,11 +82,13 @@ def test_an_endpoint_that_limits_its_calls_still_serves(node, endpoint):  # noqa
     assert all(use(mail) is not None for use in USES.values())
 
 
-@pytest.mark.xfail(strict=True, reason="an archive doesn't say which model its vectors came from")
 def test_a_restored_collection_refuses_another_model(node, endpoint):  # noqa: F811
     node.run("backup", "mail", "--archive=archive")
     node.client().drop_collection("mail")
     change(endpoint)
     node.run("restore", "mail", "--archive=archive")
-    with pytest.raises(tideline.Conflict):
-        node.client().collection("mail").search(sentence="a meal to eat")
+    mail = node.client().collection("mail")
+    with pytest.raises(tideline.Conflict, match="no longer gives"):
+        mail.search(sentence="a meal to eat")
+    mail.upload([{"id": id} for id in MAIL], replace=True, reembed=True)
+    assert mail.search(sentence="a meal to eat").hits[0].id == "lunch"

@@ -8,6 +8,6 @@
 
 **Fix.** It also records [a sketch of one sentence's vector](../../a-changed-model.md), which each use compares.
 
-**Test.** `tests/test_changed_model.py`. Its last test, of a restored collection, is expected to fail.
+**Test.** `tests/test_changed_model.py`.
 
 **Cost.** One more call to the endpoint for each request.

@@ -143,6 +143,7 @@ impl RetentionClient {
             vague_through: None,
             added_at: Default::default(),
             names_changed_at: None,
+            model_sketch: None,
             is_automatic: false,
         };
         this.requests.push_front(Request::Begin(spec, Box::new(origin)));

@@ -116,6 +116,9 @@ pub struct Seal {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub names_changed_at: Option<Snapshot>,
+    /// The numbers by which a node knows the embedding model that the vectors came from.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub model_sketch: Vec<u32>,
     /// The hash chain of all the collection's writes.
     pub chain: String,
     pub holds: Vec<String>,
@@ -373,6 +376,7 @@ impl Seal {
                     || self.automatic
                     || !self.added_at.is_empty()
                     || self.names_changed_at.is_some()
+                    || !self.model_sketch.is_empty()
             }
             Some(Self::VERSION) => self.key_ends.is_some() || self.cover.is_some(),
             Some(_) => return Err(Error::invalid("seal: it is from a later version of Tideline")),
@@ -433,6 +437,9 @@ impl Seal {
         }
         if !self.added_at.is_empty() || self.names_changed_at.is_some() {
             values.extend(serde_json::to_vec(&(&self.added_at, self.names_changed_at)).expect("plain data"));
+        }
+        if !self.model_sketch.is_empty() {
+            values.extend(serde_json::to_vec(&self.model_sketch).expect("plain data"));
         }
         Digest::of_fields([&b"tideline whole seal"[..], &self.first_message().0, &values])
     }

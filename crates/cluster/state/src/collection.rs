@@ -116,6 +116,11 @@ pub struct Collection {
 impl Collection {
     pub const MAX_SHARDS: u32 = 4096;
 
+    /// The sketch of the model that its vectors came from, here or before it was archived.
+    pub fn known_model(&self) -> Option<&crate::ModelSketch> {
+        self.model_sketch.as_ref().or(self.origin.as_ref().and_then(|it| it.model_sketch.as_ref()))
+    }
+
     pub fn shard_count(&self) -> u32 {
         self.shards.len() as u32
     }

@@ -29,6 +29,15 @@ impl ModelSketch {
         Self(sums.map(f32::to_bits).into())
     }
 
+    pub fn bits(&self) -> &[u32] {
+        &self.0
+    }
+
+    /// It is `None` unless these are the [`Self::bits`] of a sketch.
+    pub fn from_bits(bits: &[u32]) -> Option<Self> {
+        (bits.len() == SUMS).then(|| Self(bits.to_vec()))
+    }
+
     /// Whether both are of one model. Under `cosine` a vector's length doesn't count.
     pub fn matches(&self, other: &Self, metric: Metric) -> bool {
         let length = |sums: &[f64]| sums.iter().map(|it| it * it).sum::<f64>().sqrt();

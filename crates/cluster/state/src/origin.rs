@@ -36,6 +36,9 @@ pub struct Origin {
     /// From this position up to `through`, its cluster dropped, restored, closed and opened nothing. This needs version 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub names_changed_at: Option<Snapshot>,
+    /// That of the model which its vectors came from. This needs version 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model_sketch: Option<crate::ModelSketch>,
 }
 
 pub type KeyEnds = BTreeMap<PublicKey, KeyEnd>;

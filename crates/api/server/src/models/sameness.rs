@@ -85,17 +85,16 @@ pub async fn require_same(
     purpose: Purpose,
 ) -> Result<()> {
     let (id, cluster_state) = (collection.id, node.log.cluster_state());
-    let mut known = cluster_state.collection_by_id(id)?.model_sketch.clone();
+    let current = cluster_state.collection_by_id(id)?;
+    let (mut known, replaces) = (current.known_model().cloned(), current.model_sketch.clone());
     let differs = |known: &ModelSketch| !known.matches(sketch, collection.schema.metric);
     let is_wanted = match &known {
         None => purpose != Purpose::Ask || collection.last_write != Snapshot(id.0),
         Some(known) => purpose == Purpose::Renew && differs(known),
     };
     if is_wanted && cluster_state.version() >= Version::V8 {
-        node.log
-            .commit(Command::NoteModel { collection: id, sketch: sketch.clone(), replaces: known })
-            .await??;
-        known = node.log.read_index().await?.collection_by_id(id)?.model_sketch.clone();
+        node.log.commit(Command::NoteModel { collection: id, sketch: sketch.clone(), replaces }).await??;
+        known = node.log.read_index().await?.collection_by_id(id)?.known_model().cloned();
     }
     if !known.as_ref().is_some_and(differs) {
         return Ok(());

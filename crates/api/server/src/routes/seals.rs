@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use tideline_api::{Attribute, BeginRestore, Closure, CollectionSettings, KeyEndBody, Seal};
 use tideline_model::scope_chain::ScopeChains;
 use tideline_model::{Error, Result, Snapshot, Version};
-use tideline_state::{ClusterState, Collection, CollectionSpec, Holds, KeyEnd, KeyEnds, Origin};
+use tideline_state::{ClusterState, Collection, CollectionSpec, Holds, KeyEnd, KeyEnds, ModelSketch, Origin};
 
 use super::collections::check_name;
 
@@ -26,6 +26,7 @@ pub fn seal_of(cluster_state: &ClusterState, collection: &Collection) -> Seal {
         is_automatic,
         added_at,
         names_changed_at,
+        model_sketch,
     } = cluster_state.origin_for(collection);
     let shards = Some(collection.shard_count());
     let replicas = Some(collection.replicas);
@@ -42,6 +43,7 @@ pub fn seal_of(cluster_state: &ClusterState, collection: &Collection) -> Seal {
         automatic: is_automatic,
         added_at,
         names_changed_at,
+        model_sketch: model_sketch.map(|it| it.bits().to_vec()).unwrap_or_default(),
         chain: chain.to_string(),
         holds: holds.into_iter().collect(),
         hold_scopes: hold_scopes.into_iter().map(|(label, scope)| (label, scope.into())).collect(),
@@ -107,7 +109,7 @@ pub fn unseal(
         None => origin.is_automatic && shards.is_none() && cluster_state.version() >= Version::V7,
     };
     if cluster_state.version() < Version::V8 {
-        (origin.added_at, origin.names_changed_at) = Default::default();
+        (origin.added_at, origin.names_changed_at, origin.model_sketch) = Default::default();
     }
     let shards = shards.or(seal.version.and(seal.settings.shards).filter(|_| existing.is_none()));
     let spec =
@@ -149,6 +151,7 @@ fn origin_of(seal: &Seal) -> Result<Origin> {
         is_automatic: seal.automatic,
         added_at: seal.added_at.clone(),
         names_changed_at: seal.names_changed_at,
+        model_sketch: ModelSketch::from_bits(&seal.model_sketch),
     })
 }
 

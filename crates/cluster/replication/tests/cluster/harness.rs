@@ -366,6 +366,7 @@ impl Cluster {
             vague_through: None,
             added_at: Default::default(),
             names_changed_at: None,
+            model_sketch: None,
             is_automatic: false,
         };
         let spec = CollectionSpec { name: name.into(), shards: Some(1), ..CollectionSpec::default() };
