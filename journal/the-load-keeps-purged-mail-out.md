@@ -21,6 +21,9 @@ The doubts need to know whether a scope has any purged id without a stem, or any
 A node of 0.9.0 would insert copies without a word. So `import` marks its loads with the field `mail`, which that node refuses, and turns to another.
 Until version 8, an upgraded node lists all purged ids for each batch, and counts one with several versions in every scope.
 
+An import of 1,451 records took 10.7 s with no purge and 12.8 s and 10.8 s beside 20,000 purged messages, where the client's list took 11.4 s, 13.3 s and 12.5 s. One message took 0.11 s there, and 0.66 s before.
+These are single runs of unoptimised builds on a busy machine (Intel Xeon, Emerald Rapids), and show only that nothing has become much slower.
+
 ## What shows a copy
 
 | option | result |

@@ -6,7 +6,7 @@
 
 **Cause.** A collection recorded only the model's name and dimensions.
 
-**Fix.** It also records [a sketch of one sentence's vector](../../a-changed-model.md), which each use compares.
+**Fix.** It also records [a sketch of one sentence's vector](../../a-changed-model.md), which each use compares. The command line and Python had a ranking of several collections embedded for the first one only, so they now make one empty search by the sentence first.
 
 **Test.** `tests/test_changed_model.py`.
 
