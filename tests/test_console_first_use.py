@@ -174,4 +174,4 @@ def test_a_load_file_changes_no_carriage_return_of_a_value_unasked(visit, cluste
     expect(page.locator("#search-error")).to_contain_text("the title of a has ®, a carriage return")
     page.click("#export")
     page.uncheck("#export-fields [value=title]")
-    assert "c®d" in Path(downloaded(page, "#export-formats:not([inert]) #export-dat", ".dat")).read_text()
+    assert "c®d" in Path(downloaded(page, "#export-dat", ".dat")).read_text()

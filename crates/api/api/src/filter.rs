@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    AccessFilter, Error, Filter, Like, Match, Related, Result, Schema, Score, Syntax, Value, Written,
+    AccessFilter, Error, Filter, Like, Match, Related, Result, Score, Syntax, Value, Written,
 };
 use utoipa::ToSchema;
 
@@ -200,12 +200,6 @@ impl FilterBody {
             | Self::Like(_)
             | Self::Similar(_) => None,
         }
-    }
-
-    /// The filter as a search of this collection would run it.
-    pub fn validated(self, schema: &Schema) -> Result<Filter> {
-        let (search, _) = crate::SearchRequest { filter: Some(self), ..Default::default() }.into_parts()?;
-        schema.validate_filter(search.filter.expect("it was given"))
     }
 
     pub(crate) fn has_match(&self) -> bool {

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::objections::Cause;
-use tideline_model::{AttributeKind, DocId, Snapshot};
+use tideline_model::{AttributeKind, DocId, Filter, Result, Schema, Snapshot};
 use utoipa::ToSchema;
 
 use crate::json::object;
-use crate::{Attribute, FilterBody};
+use crate::{Attribute, FilterBody, SearchRequest};
 
 /// Documents that are about to be handed over, and what the user has decided.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -121,4 +121,12 @@ pub struct ValueBody {
     #[schema(value_type = String)]
     pub kind: AttributeKind,
     pub value: Attribute,
+}
+
+impl FilterBody {
+    /// The filter as a search of this collection would run it.
+    pub fn validated(self, schema: &Schema) -> Result<Filter> {
+        let (search, _) = SearchRequest { filter: Some(self), ..SearchRequest::default() }.into_parts()?;
+        schema.validate_filter(search.filter.expect("it was given"))
+    }
 }

@@ -11,7 +11,6 @@ mod late;
 mod load;
 mod places;
 mod preconditions;
-mod purged_ids;
 mod retention;
 mod scope_chains;
 mod scope_purge;
