@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::liveness::Announcement;
 use crate::room::{Erasures, Room, Target, targets_of_moves};
 use crate::spare::keep_last_copies;
-use crate::state_machine::Raft;
+use crate::state_machine::{Raft, fit_in};
 use crate::store::Store;
 use crate::types::{LogId, Proposal, members};
 
@@ -95,7 +95,9 @@ impl Controller<'_> {
         self.propose(chores.into_iter().chain(moves).map(Arc::new).collect()).await;
         let is_final = |node| absent.get(&node) == Some(&Absence::Final);
         let health = |node| if is_final(node) { Health::Dead } else { announcement.health(node) };
-        if let Some(change) = self.next_change_of_members(&cluster_state, health) {
+        let key_bytes =
+            self.raft.with_state_machine(|it| Box::pin(async { it.key_bytes() })).await.unwrap_or(0);
+        if let Some(change) = self.next_change_of_members(&cluster_state, health, key_bytes) {
             tracing::info!(?change, "changing the voters");
             if let Err(error) = self.raft.change_membership(change, false).await {
                 self.report(error);
@@ -218,16 +220,23 @@ impl Controller<'_> {
     }
 
     /// Returns the next step towards the planned set of voters. A new voter is first added as a learner, and
-    /// gets its vote once it has caught up.
+    /// gets its vote once it has caught up. A node that could not hold the keys is passed over, like one that is silent.
     fn next_change_of_members(
         &self,
         cluster_state: &ClusterState,
         health: impl Fn(NodeId) -> Health,
+        key_bytes: u64,
     ) -> Option<ChangeMembers<NodeId, BasicNode>> {
         let now = self.raft.metrics().borrow_watched().clone();
         let voters = match now.membership_config.get_joint_config().as_slice() {
             [voters] => voters,
             halfway => return Some(ChangeMembers::ReplaceAllVoters(halfway.last()?.clone())),
+        };
+        let is_too_small =
+            |id| cluster_state.node(id).is_some_and(|it| !fit_in(key_bytes, it.memory_limit()));
+        let health = |node| match is_too_small(node) && !voters.contains(&node) {
+            true => health(node).max(Health::Silent),
+            false => health(node),
         };
         let wanted = plan_voters(cluster_state, health, voters, self.context.config.voters);
         let members = members(&now.membership_config);

@@ -32,6 +32,16 @@ const SNAPSHOT_BYTES_PER_BYTE: usize = 4;
 const LIMIT_PER_PUBLISHED_BYTE: u64 = 16;
 const LEAST_PUBLISHED_BYTES: u64 = 1 << 20;
 
+/// Keys get a write refused only if they take more than a voter's memory limit divided by this.
+pub const LIMIT_PER_KEY_BYTE: u64 = 4;
+/// While a snapshot is made or installed, it is in memory about so many more times.
+const COPIES_OF_A_SNAPSHOT: u64 = 2;
+
+/// Whether a node with this limit can take a snapshot that has so many bytes of keys, and still serve.
+pub fn fit_in(key_bytes: u64, limit_bytes: u64) -> bool {
+    key_bytes <= limit_bytes / LIMIT_PER_KEY_BYTE
+}
+
 /// A running instance of openraft over this state machine.
 pub type Raft = openraft::Raft<Types, StateMachine>;
 
@@ -162,6 +172,7 @@ impl RaftStateMachine<Types> for StateMachine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: Bytes) -> io::Result<()> {
         let snapshot = RaftSnapshot { meta: meta.clone(), snapshot: file.clone() };
+        let _memory = self.env.memory.charge(COPIES_OF_A_SNAPSHOT * file.len() as u64);
         let contents = self.env.blocking(move || raft_snapshot::read_contents(&file)).await?;
         self.state = State { meta: meta.clone(), contents };
         self.store
@@ -182,6 +193,9 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
 
     async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
         let state = self.state.clone();
+        // It can't be refused, since only a snapshot lets the log shrink. But other work then leaves it room.
+        let last_bytes = self.store.read(|image| image.snapshot.as_ref().map_or(0, |it| it.snapshot.len()));
+        let _memory = self.env.memory.charge(COPIES_OF_A_SNAPSHOT * self.key_bytes().max(last_bytes as u64));
         let file = self.env.blocking(move || raft_snapshot::seal(&state.meta, &state.contents)).await;
         let snapshot = RaftSnapshot { meta: self.state.meta.clone(), snapshot: file.into() };
         self.store.save_snapshot(&snapshot).await;

@@ -20,7 +20,7 @@
 //! | `PartLog` | The log of parts, and what it shows of commits | `part_log`, `parts`, `noting`, `followed` |
 //! | [`Replicas`] | Starting the node | `start`, `readiness`, `lowered_limit` |
 //! | | Keeping the replicas | `table`, `replica`, `indexing`, `views`, `readable`, `room`, `exports`, `split` |
-//! | | Telling the log how far they are, and freeing their parts | `reporter`, `erasure_reports`, `part_collector` |
+//! | | Telling the log how far they are, and freeing their parts | `reporter`, `erasure_reports`, `backlogs`, `part_collector` |
 //! | | Data that the log doesn't explain | `quarantine`, and for stopped nodes `salvage` and `inventory` |
 //! | `Intake` | Storing the parts and notes that coordinators send | `intake` |
 //! | [`History`] | Reading history back | `history` |
@@ -37,6 +37,7 @@
 //! large-copies             those that were copied and may not fit in it (`lowered_limit`)
 //! ```
 
+mod backlogs;
 mod erasure_reports;
 mod errands;
 mod exports;
@@ -141,6 +142,8 @@ pub struct Replicas {
     exports: Exports,
     divisions: Divisions,
     reporter: Reporter,
+    /// The length beyond which a queue is cut, when that was last worked out.
+    backlog_share: parking_lot::Mutex<Option<tideline_state::Backlog>>,
     quarantine: Quarantine,
     work_limits: WorkLimits,
     space: SpaceReservations,
@@ -160,6 +163,7 @@ impl Replicas {
             exports: Exports::new(settings.copy_bytes_per_second),
             divisions: Divisions::default(),
             reporter: Reporter::default(),
+            backlog_share: Default::default(),
             quarantine: Quarantine::new(env.clone(), log.clone()),
             work_limits: WorkLimits::new(&settings),
             space: SpaceReservations::new(&env, settings.reserve_bytes),

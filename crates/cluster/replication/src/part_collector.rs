@@ -16,7 +16,7 @@ use crate::messages::Request;
 /// A straggler that has kept purged parts from being deleted for this long is asked whether it needs them.
 const ASK_STRAGGLERS_AFTER: Duration = Duration::from_secs(5);
 /// Garbage is collected at least this often, even if the cluster state doesn't change.
-const IDLE_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(10);
+pub(crate) const IDLE_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Replicas {
     /// The log keeps the parts before a purge while a straggler may need them. This ends that wait if the

@@ -45,7 +45,7 @@ impl Replicas {
     }
 
     /// How much disk writes can still take before they are refused.
-    async fn bytes_for_writes(&self) -> u64 {
+    pub(crate) async fn bytes_for_writes(&self) -> u64 {
         self.free_disk_bytes().await.saturating_sub(self.space.room_to_keep(self.bytes_to_rewrite(..)))
     }
 
@@ -85,13 +85,24 @@ impl Replicas {
         self.has_disk_for_writes().await && !self.replica(shard).is_some_and(|replica| replica.lacks_room())
     }
 
+    /// Whether what stays in memory has used up [`Self::spare_room`], apart from all work in progress.
+    pub(crate) fn is_memory_filled(&self) -> bool {
+        let memory = &self.env.memory;
+        let passing_bytes = Purpose::ALL.iter().map(|&(purpose, _)| memory.reserved_bytes(purpose)).sum();
+        memory.needed_bytes().saturating_sub(passing_bytes) >= self.memory_for_replicas()
+    }
+
+    fn memory_for_replicas(&self) -> u64 {
+        self.env.memory.limit_bytes() / 10 * 7
+    }
+
     /// Writes keep a tenth of the disk that replicas and writes share, and a twentieth of the memory limit.
     pub(crate) async fn spare_room(&self) -> Size {
         let (free_bytes, memory) = (self.bytes_for_writes().await, &self.env.memory);
         let stored_bytes: u64 = self.replicas().iter().map(|replica| replica.stored_bytes()).sum();
         Size {
             disk_bytes: free_bytes.saturating_sub(free_bytes / 10 + stored_bytes / 10),
-            memory_bytes: (memory.limit_bytes() / 10 * 7).saturating_sub(memory.needed_bytes()),
+            memory_bytes: self.memory_for_replicas().saturating_sub(memory.needed_bytes()),
         }
     }
 }

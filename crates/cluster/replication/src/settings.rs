@@ -53,10 +53,10 @@ pub struct Settings {
     pub apply_batch: Backlog,
     /// The longest that it leaves them unapplied.
     pub apply_delay: Duration,
-    /// How much of a shard's queue is kept for a replica that is behind. One that falls further behind has to
-    /// copy a peer's checkpoint.
+    /// The most of a shard's queue that is kept for a replica that is behind, if the budget for all queues has room
+    /// (`backlogs`). One that falls further behind has to copy a peer's checkpoint.
     pub keep_for_stragglers: Backlog,
-    /// How much is kept instead while a replica may be copying, so that its copy is not already out of date
+    /// The most that is kept instead while a replica may be copying, so that its copy is not already out of date
     /// when it ends. This stays below the length at which a queue refuses writes.
     pub keep_for_copies: Backlog,
     /// For how long parts that may hold purged documents are kept for a live replica that may be copying.

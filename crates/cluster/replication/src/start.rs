@@ -64,6 +64,8 @@ impl Replicas {
         while !self.log.has_serving_version() {
             sleep(RETRY_AFTER).await;
         }
+        // This comes before the node is ready, since it may be stopped at once after a start with a lower limit.
+        self.note_memory_limit(incarnation).await;
         // From here on the cluster state includes the registration. It therefore also includes every commit
         // that counted on an earlier start of this node.
         tokio::spawn(self.part_log.clone().keep_recording_history(start));
@@ -83,6 +85,8 @@ impl Replicas {
         tokio::spawn(self.clone().adopt_lowered_limit());
         tokio::spawn(self.clone().keep_emptying_stuck_replicas());
         tokio::spawn(self.clone().keep_noting_lack_of_room());
+        tokio::spawn(self.clone().keep_backlogs_within_budget(incarnation));
+        tokio::spawn(self.clone().keep_splits_out_of_the_way());
         self.keep_replica_table(incarnation, on_disk).await;
     }
 

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use tideline_model::{Error, ErrorCode, Result, Snapshot};
+use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_runtime::Purpose;
 use tideline_state::{Command, Health, KeptKey};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Voter, metrics};
 use crate::message::{AnswerWanted, FoundAnswer, KeysWanted};
-use crate::state_machine::Raft;
+use crate::state_machine::{LIMIT_PER_KEY_BYTE, Raft, fit_in};
 use crate::store::Image;
 
 /// The least time between two looks at the log's size, since each reads every entry.
@@ -24,9 +24,7 @@ const TIGHT_LOG_BYTES: usize = 1 << 20;
 /// A log that has had no new entry for this long is compacted from this size on, since a start reads and rewrites all of it.
 const QUIET_AFTER: Duration = Duration::from_secs(5);
 const QUIET_LOG_BYTES: usize = 4 << 20;
-/// Keys get a write refused only if they take more than the memory limit divided by this.
-const LIMIT_PER_KEY_BYTE: u64 = 4;
-/// Or by this, if the process has no room for the next Raft snapshot.
+/// Keys get a write refused from the memory limit divided by this, if the process has no room for the next Raft snapshot.
 const LIMIT_PER_KEY_BYTE_OF_A_SNAPSHOT: u64 = 16;
 /// While that is made, the newest keys are copied, and all are encoded twice. That takes up to so many times their size.
 const SNAPSHOT_BYTES_PER_KEY_BYTE: u64 = 2;
@@ -76,15 +74,19 @@ impl Voter {
         Ok(())
     }
 
-    /// Notes whenever the keys have filled this node, so that its polls tell the leader. It can't refuse any itself.
+    /// Notes whenever the keys have filled this node, so that its polls tell the leader. It can't refuse any itself. The
+    /// leader also notes the voters that could not take them all in a snapshot.
     pub(super) async fn keep_weighing_keys(&self, raft: &Raft) {
         let memory = &self.context.env.memory;
         loop {
             sleep(WEIGH_KEYS_EVERY).await;
-            if memory.used_bytes() < memory.limit_bytes() / LIMIT_PER_KEY_BYTE {
+            let smaller = self.smaller_voters(raft);
+            if smaller.is_empty() && memory.used_bytes() < memory.limit_bytes() / LIMIT_PER_KEY_BYTE {
                 continue;
             }
             let bytes = raft.with_state_machine(|it| Box::pin(async { it.key_bytes() })).await.unwrap_or(0);
+            let outgrown = smaller.into_iter().filter(|&(_, limit_bytes)| !fit_in(bytes, limit_bytes));
+            self.context.full_of_keys.note(outgrown.map(|(node, _)| (node, Duration::ZERO)));
             let are_over = |divisor| bytes > memory.limit_bytes() / divisor;
             if are_over(LIMIT_PER_KEY_BYTE) && memory.reserve(0, Purpose::Maintenance).is_err()
                 || are_over(LIMIT_PER_KEY_BYTE_OF_A_SNAPSHOT)
@@ -93,6 +95,14 @@ impl Voter {
                 self.context.full_of_keys.note([(self.context.me, Duration::ZERO)]);
             }
         }
+    }
+
+    /// On the leader, the voters with a lower memory limit than its own. One that is down can't say that it is full.
+    fn smaller_voters(&self, raft: &Raft) -> Vec<(NodeId, u64)> {
+        let (state, own_bytes) = (self.context.tail.cluster_state(), self.context.env.memory.limit_bytes());
+        let voters = Vec::from_iter(metrics(raft).membership_config.voter_ids().filter(|_| raft.is_leader()));
+        let limits = voters.into_iter().filter_map(|node| Some((node, state.node(node)?.memory_limit())));
+        limits.filter(|&(node, limit_bytes)| node != self.context.me && limit_bytes < own_bytes).collect()
     }
 
     /// Asks for a snapshot or a purge whenever the entries take too much memory or disk. It returns if Raft stops.

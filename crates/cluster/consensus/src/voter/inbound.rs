@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse};
+use tideline_model::{Error, ErrorCode, Result};
 use tideline_transport::encode;
 
 use super::{Voter, metrics};
@@ -77,6 +78,19 @@ impl Voter {
         covered.is_some_and(|own| sent.any(|it| it.index <= own.index && it.lineage() > own.lineage()))
     }
 
+    /// A snapshot is in memory both encoded and decoded. A node that took a larger one would be killed at every start.
+    fn require_room_for_snapshot(&self, bytes: u64) -> Result<()> {
+        let limit_bytes = self.context.env.memory.limit_bytes();
+        if 2 * bytes <= limit_bytes {
+            return Ok(());
+        }
+        let message = format!(
+            "the log's snapshot doesn't fit in a memory limit of {} MiB: raise that",
+            limit_bytes >> 20
+        );
+        Err(Error::new(ErrorCode::MemoryFull, message))
+    }
+
     /// Collects the chunks of a Raft snapshot, and installs it after the last.
     ///
     /// If the chunks of two transfers get mixed, the checksum fails, and the leader starts over.
@@ -89,6 +103,11 @@ impl Voter {
             let received = &mut *self.incoming_snapshot.lock();
             let end = chunk.offset + chunk.bytes.len();
             if chunk.offset > received.len() {
+                return None;
+            }
+            if let Err(error) = self.require_room_for_snapshot(end as u64) {
+                self.context.env.failures.report("install_snapshot", &error);
+                *received = Vec::new();
                 return None;
             }
             received.resize(if chunk.is_last { end } else { end.max(received.len()) }, 0);

@@ -169,6 +169,8 @@ pub struct Cluster {
     /// What the nodes that start from now on support.
     pub versions: VersionRange,
     pub address: &'static str,
+    /// For the nodes that start from now on. The others have none.
+    pub memory_limits: BTreeMap<u32, u64>,
     pub disks: BTreeMap<u32, MemoryDisk>,
     pub bootstrap_disk: BTreeMap<u32, MemoryDisk>,
     /// Counts the starts of nodes, and gives each its seed.
@@ -187,6 +189,7 @@ impl Cluster {
             settings: Settings::small(),
             versions: VersionRange::SUPPORTED,
             address: "",
+            memory_limits: BTreeMap::new(),
             disks: Default::default(),
             bootstrap_disk: Default::default(),
             draw: seed << 16,
@@ -231,6 +234,7 @@ impl Cluster {
             settings: Settings { versions: self.versions, ..self.settings.clone() },
         };
         let env = Env::simulated(Arc::new(self.disks.entry(node).or_default().clone()), self.draw);
+        env.memory.set_limit(self.memory_limits.get(&node).copied().unwrap_or(u64::MAX));
         let network = TestNetwork { me: id, start: self.draw, network_state: self.network_state.clone() };
         let log = Log::start(env, Arc::new(network), config);
         self.network_state.lock().running.insert(id, (self.draw, log));

@@ -11,6 +11,7 @@ mod laggards;
 mod late_copies;
 mod rollbacks;
 mod slow_links;
+mod small_voters;
 mod tight_disks;
 mod upgrades;
 mod votes;

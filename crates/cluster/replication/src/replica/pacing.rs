@@ -1,7 +1,7 @@
 //! Slows a shard's writes for a replica whose copies keep being out of date when they end.
 //!
 //! A copy is of use only if the log still has the writes since it began, and the log keeps only
-//! [`Settings::keep_for_copies`](crate::Settings::keep_for_copies) of them. Usually each further copy is much shorter
+//! the shard's share of them (`backlogs`). Usually each further copy is much shorter
 //! than the one before, and nothing is slowed. Once one is not, the replica has the shard's holders pause between
 //! writes, so that what the log keeps lasts twice as long as all its copies so far. That time grows with each copy that
 //! is still too slow, so one of them is fast enough. The pauses end by themselves if the replica dies.
@@ -66,7 +66,7 @@ impl Replicas {
             let new =
                 counted.replace(shard.last_write()).map(|it| shard.backlog_after(it)).unwrap_or_default();
             let now = Instant::now();
-            resume_at = resume_at.max(now) + span.mul_f64(share(new, self.settings.keep_for_copies));
+            resume_at = resume_at.max(now) + span.mul_f64(share(new, self.kept_for_copies()));
             let pause = (resume_at - now).min(LONGEST_PAUSE);
             if pause.is_zero() {
                 _ = goals.changed().await;

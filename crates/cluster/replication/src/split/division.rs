@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_index::{CheckpointExport, FileListing, RewriteCost};
-use tideline_model::{Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_model::{CollectionId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_state::ShardRef;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,7 +20,8 @@ use crate::messages::{Request, Supply};
 use crate::space::require_bytes;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// A step that lacks room is tried this often before the division is left to another node. By then the files of the
+/// A step that lacks room is tried this often before the split is given up, or if it was asked for,
+/// left to another node. By then the files of the
 /// children that have just been copied are gone.
 const MOST_REFUSALS: u32 = 45;
 
@@ -40,6 +41,10 @@ struct Job {
 }
 
 impl Divisions {
+    pub fn are_under_way_for(&self, collection: CollectionId) -> bool {
+        self.by_child.lock().keys().any(|child| child.collection == collection)
+    }
+
     pub fn drop_unasked_for(&self, time: Duration) {
         self.by_child.lock().retain(|_, job| job.asked_at.elapsed() < time);
         self.reading.lock().retain(|it| it.strong_count() > 0);
@@ -178,6 +183,10 @@ impl Replicas {
                     refusals += 1;
                     self.env.failures.report("split", &error.within(parent));
                     sleep(RETRY_AFTER).await;
+                }
+                Err(error) if is_shortage(&error) => {
+                    self.give_up_growth(&self.log.cluster_state(), parent.collection, &error.message).await;
+                    return Err(error);
                 }
                 outcome => outcome.map(|()| refusals = 0)?,
             }

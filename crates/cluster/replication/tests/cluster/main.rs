@@ -1,11 +1,13 @@
 //! Real replicas under one staged fault at a time.
 
+mod backlogs;
 mod charging;
 mod erasing;
 mod exhaustion;
 mod forced;
 mod full_rejoin;
 mod groups;
+mod growth;
 mod harness;
 mod kept;
 mod lagging;
