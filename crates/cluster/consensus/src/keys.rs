@@ -1,5 +1,7 @@
 //! Reads a collection's idempotency keys for a backup, and a key's answer for a retry. Only voters hold them.
 
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use tideline_model::{CollectionId, Result, Snapshot};
@@ -31,6 +33,27 @@ impl Log {
             }
         }
         Err(self.no_quorum())
+    }
+
+    /// Those of an archive's keys that the collection doesn't have, as it does after a drop and a restore in one cluster.
+    /// In the log the others would take as much memory again. It is quickest for a page of [`Self::keys`].
+    pub async fn new_keys_among(&self, collection: CollectionId, keys: Vec<KeptKey>) -> Result<Vec<KeptKey>> {
+        let mut new = BTreeMap::from_iter(keys.into_iter().map(|key| (key.hash, key)));
+        let mut next = new.keys().next().copied();
+        while let Some(IdempotencyHash(first)) = next {
+            let before = u128::from_be_bytes(first).checked_sub(1).map(|it| IdempotencyHash(it.to_be_bytes()));
+            let page = self.keys(collection, before).await?;
+            for known in &page {
+                let is_same = |it: &KeptKey| {
+                    (it.digest, it.number, &it.answer) == (known.digest, known.number, &known.answer)
+                };
+                if new.get(&known.hash).is_some_and(is_same) {
+                    new.remove(&known.hash);
+                }
+            }
+            next = page.last().and_then(|last| Some(*new.range((Excluded(last.hash), Unbounded)).next()?.0));
+        }
+        Ok(new.into_values().collect())
     }
 
     /// The answer that is kept with the key `name`, if it has one. A commit with that key must have had the outcome `number`.

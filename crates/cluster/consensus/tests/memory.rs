@@ -143,6 +143,23 @@ async fn a_voter_that_its_keys_have_filled_takes_none_from_an_archive() {
     restore().await.unwrap().unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn only_the_keys_that_a_collection_lacks_are_left_to_restore() {
+    let _turn = TURN.lock().await;
+    let (log, _) = lone_voter(MemoryDisk::default(), u64::MAX).await;
+    let spec = CollectionSpec { name: "cases".into(), shards: Some(1), ..CollectionSpec::default() };
+    let created = log.commit(Command::CreateCollection { spec, seen: Snapshot(0) }).await.unwrap().unwrap();
+    let collection = CollectionId(created.0);
+    for key in (0..10).map(IdempotencyHash::drawn) {
+        let commit = Commit { collection, key, expires: Snapshot(10_000), ..Commit::default() };
+        log.commit(Command::commit(commit)).await.unwrap().unwrap();
+    }
+    let mut keys = log.keys(collection, None).await.unwrap();
+    keys[3].digest[0] ^= 1;
+    keys[9].hash = IdempotencyHash::drawn(99);
+    assert_eq!(log.new_keys_among(collection, keys.clone()).await.unwrap(), [3, 9].map(|it| keys[it].clone()));
+}
+
 /// The first voter has no limit, as earlier programs had none for their log. The second has a real disk, since
 /// a simulated one is itself on the heap.
 #[tokio::test(start_paused = true)]

@@ -66,8 +66,9 @@ impl Serialize for KeyedWrite {
 }
 
 impl KeyedWrite {
+    /// The chains don't count, since a restore drops those of an unsigned file.
     fn is(&self, key: &KeptKey) -> bool {
-        (*self.0, self.1, self.2, &self.3) == (key.digest, key.number, key.chain, &key.answer)
+        (*self.0, self.1, &self.3) == (key.digest, key.number, &key.answer)
     }
 }
 

@@ -8,7 +8,7 @@ use tideline_model::{
     AttributeKind, Change, DocId, Document, Edit, Operation, Patch, Schema, Snapshot, Value, Write,
 };
 use tideline_replication::Doubt;
-use tideline_runtime::MemoryDisk;
+use tideline_runtime::{Disk, MemoryDisk};
 use tideline_state::{Collection, CollectionSpec, Command, LifeStep, SplitStep};
 use tideline_transport::Service;
 use tokio::time::{sleep, timeout};
@@ -16,7 +16,6 @@ use tokio::time::{sleep, timeout};
 use super::{CHECKPOINT_AGE, cluster, salvage_each, upsert};
 use crate::harness::{Cluster, SPARE, VOTER, until};
 use crate::kept::has;
-use crate::unexplained::contents;
 
 const IDS: u64 = 8;
 const TAGS: &str = "tags";
@@ -81,6 +80,7 @@ impl Story {
     }
 
     async fn purge(&mut self, id: DocId) {
+        println!("purging {id}");
         self.purged.extend(self.contents.remove(&id).unwrap_or_default());
         self.send(vec![Change::Purge(id)]).await;
     }
@@ -248,9 +248,11 @@ impl Story {
         let state = || self.cluster.node(VOTER).log.cluster_state();
         until("the purges end", || state().erasing(&self.cluster.collection("cases")).is_empty()).await;
         sleep(Duration::from_secs(3)).await;
-        for file in self.disks().iter().flat_map(|disk| contents(disk, "")) {
-            let text = String::from_utf8_lossy(&file);
-            assert_eq!(self.purged.iter().find(|content| text.contains(*content)), None);
+        for (disk, node) in self.disks().iter().zip(1..) {
+            for (path, _) in disk.files() {
+                let text = String::from_utf8_lossy(&disk.read(&path).unwrap().unwrap()).into_owned();
+                assert_eq!(self.purged.iter().find(|content| text.contains(*content)), None, "{node}: {path}");
+            }
         }
     }
 }
