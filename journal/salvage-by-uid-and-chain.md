@@ -24,4 +24,5 @@ The chain is computed from the files of one lineage and all later ones, and then
 
 `a_salvage_equals_the_model_after_any_story` makes 30 random steps: writes, patches, purges, splits, cancellations, dead nodes, closings and up to three forces. After each it compares a salvage with a model.
 The old code failed it within six seeds. Of the first 66 seeds, one failed on the new code, for [a bug in rebuilding](bugs/log-and-replicas/bug-lost-split-with-an-empty-child.md).
-The stories always repeat a lost purge, never lose a closing, and never go back to a log from before an earlier force.
+A search of the disks at each story's end then found [a leak](bugs/archives-and-purges/bug-purge-misses-an-unfinished-copy.md) in 3 of 68.
+The stories end where a force loses an opening, and never go back to a log from before an earlier force.

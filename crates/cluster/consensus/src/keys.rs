@@ -41,7 +41,8 @@ impl Log {
         let mut new = BTreeMap::from_iter(keys.into_iter().map(|key| (key.hash, key)));
         let mut next = new.keys().next().copied();
         while let Some(IdempotencyHash(first)) = next {
-            let before = u128::from_be_bytes(first).checked_sub(1).map(|it| IdempotencyHash(it.to_be_bytes()));
+            let before =
+                u128::from_be_bytes(first).checked_sub(1).map(|it| IdempotencyHash(it.to_be_bytes()));
             let page = self.keys(collection, before).await?;
             for known in &page {
                 let is_same = |it: &KeptKey| {

@@ -157,7 +157,10 @@ async fn only_the_keys_that_a_collection_lacks_are_left_to_restore() {
     let mut keys = log.keys(collection, None).await.unwrap();
     keys[3].digest[0] ^= 1;
     keys[9].hash = IdempotencyHash::drawn(99);
-    assert_eq!(log.new_keys_among(collection, keys.clone()).await.unwrap(), [3, 9].map(|it| keys[it].clone()));
+    assert_eq!(
+        log.new_keys_among(collection, keys.clone()).await.unwrap(),
+        [3, 9].map(|it| keys[it].clone())
+    );
 }
 
 /// The first voter has no limit, as earlier programs had none for their log. The second has a real disk, since

@@ -81,6 +81,7 @@ impl Node {
         if keys.is_empty() {
             return Ok(());
         }
+        let keys = self.log.new_keys_among(collection.id, keys).await?;
         self.commit(Command::RestoreKeys { collection: collection.id, salts, keys }).await.map(drop)
     }
 

@@ -178,7 +178,11 @@ impl Replicas {
         }
         let erase = async {
             let (disk, path) = (self.env.disk.clone(), folder.to_owned());
-            let listing = self.env.blocking(move || Index::listing_of(disk, &path)).await?;
+            // No listing names the files of a copy that was cut short, and nothing can read them.
+            let list = move || {
+                Index::remove_unfinished_in(disk.clone(), &path).and_then(|()| Index::listing_of(disk, &path))
+            };
+            let listing = self.env.blocking(list).await?;
             if listing.uid.is_some_and(|uid| state.has_dropped(uid)) {
                 let (disk, path) = (self.env.disk.clone(), folder.to_owned());
                 let deleted = self.env.blocking(move || replica::delete_folder(&*disk, &path)).await;

@@ -178,6 +178,12 @@ impl ShardStore {
         Folder::new(disk, folder).listing()
     }
 
+    /// Removes what a copy or a rewrite that was cut short has left in `folder`. Nothing may be writing there.
+    pub fn remove_unfinished_in(disk: Arc<dyn Disk>, folder: &str) -> Result<()> {
+        let folder = Folder::new(disk, folder);
+        folder.remove_unfinished().and_then(|()| folder.sync_removals())
+    }
+
     /// Checks the last checkpoint in `folder` and shows all of it, without changing a file. It is for
     /// when the schema is lost, so use the view only to read documents and history.
     pub fn view_of_files(disk: Arc<dyn Disk>, folder: &str) -> Result<View> {

@@ -80,7 +80,6 @@ impl Story {
     }
 
     async fn purge(&mut self, id: DocId) {
-        println!("purging {id}");
         self.purged.extend(self.contents.remove(&id).unwrap_or_default());
         self.send(vec![Change::Purge(id)]).await;
     }
@@ -251,7 +250,11 @@ impl Story {
         for (disk, node) in self.disks().iter().zip(1..) {
             for (path, _) in disk.files() {
                 let text = String::from_utf8_lossy(&disk.read(&path).unwrap().unwrap()).into_owned();
-                assert_eq!(self.purged.iter().find(|content| text.contains(*content)), None, "{node}: {path}");
+                assert_eq!(
+                    self.purged.iter().find(|content| text.contains(*content)),
+                    None,
+                    "{node}: {path}"
+                );
             }
         }
     }
@@ -359,6 +362,18 @@ async fn a_purge_reaches_the_quarantine_after_an_opening() {
         story.check_erasure().await;
         story.check();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_reaches_a_quarantined_copy_that_was_cut_short() {
+    let mut story = Story::begin(1).await;
+    story.copy_log();
+    story.write([0]).await;
+    story.force().await;
+    let path = format!("shards/{}-1of2.7.kept/{}.part", story.cluster.collection("cases").id, "0".repeat(64));
+    story.cluster.node(1).disk.replace(&path, story.contents[&id(0)][0].as_bytes()).unwrap();
+    story.purge(id(0)).await;
+    story.check_erasure().await;
 }
 
 /// Also returns the archive.
