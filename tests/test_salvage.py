@@ -2,6 +2,7 @@
 
 import json
 import os
+import shlex
 import shutil
 import subprocess
 import tarfile
@@ -55,7 +56,7 @@ def salvage(cluster, *indices):
     [doubts] = Path("salvaged").glob("*.doubts.jsonl")
     assert doubts.read_text() == ""
     [flags] = [line.split("NAME ")[1] for line in said.splitlines() if "collection create" in line]
-    return str(doubts).replace(".doubts", ""), flags.replace("'", "").split()
+    return str(doubts).replace(".doubts", ""), shlex.split(flags)
 
 
 def load(cluster, documents, flags):
@@ -248,3 +249,56 @@ def test_a_salvage_that_is_cut_short_leaves_no_file_that_looks_whole(tmp_path):
     command = [PROGRAM, "salvage", cluster.nodes[0]["data"], "-o", "saved"]
     assert subprocess.run(["sh", "-c", 'ulimit -c 0; ulimit -f 4; exec "$@"', "sh", *command]).returncode != 0
     assert {file.suffix for file in Path("saved").iterdir()} == {".partial"}
+
+
+def test_a_long_document_with_odd_attribute_names_can_be_imported_again(tmp_path):
+    names = ["-first", "Smith, John", r"a\,b", "c:date,d", "it's"]
+    vectors = np.random.default_rng(1).normal(size=(200, 64))
+    passages = [{"start": 0, "end": 3, "vector": it} for it in vectors]
+    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+        settings = {"dimensions": 64, "metric": "dot", "attributes": dict.fromkeys(names, "keyword")}
+        cases = cluster.client().create_collection("cases", **settings)
+        cases.write([{"id": "long", "text": "bid", "passages": passages} | dict.fromkeys(names, "x")])
+        cluster.stop(0)
+        documents, flags = salvage(cluster, 0)
+        # A line may be no longer than a request, so it must spell its vectors as tightly as one can.
+        assert os.path.getsize(documents) < 7 * vectors.size
+        cluster.start(0)
+        assert load(cluster, documents, flags).document("long").attributes == dict.fromkeys(names, "x")
+
+
+def test_a_running_node_is_not_removed_while_it_keeps_quarantined_files(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        cluster.client().create_collection("cases", shards=4).write([{"id": id} for id in "abcdefghijkl"])
+        cluster.stop(3)
+        parts = Path(cluster.nodes[3]["data"]) / "parts"
+        shutil.copy(max(parts.glob("0*")), kept := parts / f"{99:016}.kept")
+        cluster.start(3)
+        cluster.run("cluster", "drain", "n4")
+        eventually("the report", lambda: "doesn't explain" in Path(cluster.nodes[3]["log"]).read_text())
+        # The purge ends only once the node has told the log of its files.
+        cluster.run("purge", "cases", "a", "--yes")
+        eventually("the erasure", lambda: not cluster.client().collection("cases").describe().get("erasing"))
+        assert "quarantined" in cluster.refuse("cluster", "remove", "n4")
+        kept.unlink()
+        eventually("the removal", lambda: cluster.spawn("cluster", "remove", "n4").wait() == 0)
+
+
+def test_a_force_ends_or_is_refused_if_only_a_former_voter_has_a_log(tmp_path):
+    """The drained leader's log may end just before it lost its vote. Then it can still be elected."""
+    with Cluster(tmp_path / "cluster", nodes=4) as cluster:
+        drained = json.loads(cluster.run("status", "--json"))["leader"]
+        cluster.run("cluster", "drain", drained)
+        for index in range(4):
+            cluster.stop(index)
+        for index, node in enumerate(cluster.nodes):
+            if node["name"] != drained:
+                shutil.rmtree(node["data"] + "/log")
+            cluster.start(index)
+        url = next(node["url"] for node in cluster.nodes if node["name"] != drained)
+        eventually("all to answer", lambda: "[1, 2, 3, 4] answer" in cluster.http.get(f"{url}/readyz").text)
+        if "no voter has a log" in cluster.http.get(f"{url}/readyz").text:
+            said = cluster.refuse("cluster", "force-recovery", "--accept-data-loss", "--url", url)
+            assert "no voter has a log" in said
+        else:
+            force(cluster)

@@ -18,9 +18,9 @@ pub enum Command {
     AddAttributes {
         name: String,
         /// The attributes to add. KIND is `keyword`, `keywords`, `integer`, `date`, `boolean` or
-        /// `text`
-        #[arg(required = true, value_name = "NAME:KIND", value_delimiter = ',', value_parser = attribute)]
-        attributes: Vec<(String, AttributeKind)>,
+        /// `text`. A comma in a name is written `\,`
+        #[arg(required = true, value_name = "NAME:KIND", value_parser = attributes)]
+        attributes: Vec<Attributes>,
         #[command(flatten)]
         output: Output,
     },
@@ -76,9 +76,9 @@ pub struct Create {
     #[arg(long, default_value = "cosine", value_parser = spelled::<Metric>)]
     metric: Metric,
     /// An attribute to filter by. KIND is `keyword`, `keywords`, `integer`, `date`, `boolean` or
-    /// `text`
-    #[arg(long = "attribute", value_name = "NAME:KIND", value_delimiter = ',', value_parser = attribute)]
-    attributes: Vec<(String, AttributeKind)>,
+    /// `text`. A comma in a name is written `\,`
+    #[arg(long = "attribute", value_name = "NAME:KIND", allow_hyphen_values = true, value_parser = attributes)]
+    attributes: Vec<Attributes>,
     /// The attribute that most searches filter on. It makes those faster, and its values can be
     /// used with --scope
     #[arg(long, value_name = "ATTRIBUTE")]
@@ -175,7 +175,8 @@ async fn create(arguments: Create) -> Result<()> {
     output.print(output.connection.failover()?.change(create).await?)
 }
 
-fn each_once(attributes: Vec<(String, AttributeKind)>) -> Result<BTreeMap<String, AttributeKind>> {
+fn each_once(lists: Vec<Attributes>) -> Result<BTreeMap<String, AttributeKind>> {
+    let attributes = Vec::from_iter(lists.into_iter().flat_map(|list| list.0));
     let given = attributes.len();
     let by_name = BTreeMap::from_iter(attributes);
     ensure!(by_name.len() == given, "an attribute's name is given twice");
@@ -211,6 +212,16 @@ fn print_rows(collections: &[CollectionBody]) -> std::io::Result<()> {
         ["NAME", "VECTORS", "TOKEN RULE", "SHARDS", "REPLICAS", "SNAPSHOT", "STATE", "ATTRIBUTES"],
         collections.iter().map(row),
     )
+}
+
+/// The attributes in one argument, where commas separate them.
+#[derive(Clone)]
+pub struct Attributes(Vec<(String, AttributeKind)>);
+
+fn attributes(text: &str) -> Result<Attributes> {
+    // No argument can hold a NUL.
+    let text = text.replace(r"\,", "\0");
+    text.split(',').map(|it| attribute(&it.replace('\0', ","))).collect::<Result<_>>().map(Attributes)
 }
 
 fn attribute(text: &str) -> Result<(String, AttributeKind)> {

@@ -86,7 +86,9 @@ impl Plan {
 
 /// Writes a proposal as the options of `tideline collection create`.
 pub fn described(proposal: &ProposedSchema) -> String {
-    let spell = |(name, kind)| format!("{name}:{}", serde_json::json!(kind).as_str().unwrap_or_default());
+    let spell = |(name, kind): (&String, _)| {
+        format!("{}:{}", name.replace(',', r"\,"), serde_json::json!(kind).as_str().unwrap_or_default())
+    };
     let attributes = proposal.attributes.iter().map(spell).collect::<Vec<_>>().join(",");
     // The names come from an untrusted file, and this line is meant to be pasted into a shell, so
     // they must be quoted safely.
