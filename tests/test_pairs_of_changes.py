@@ -3,21 +3,27 @@
 The outcome must be that of one order with each of them once at most, and keep what the second protects.
 """
 
+import fcntl
 import itertools
 import multiprocessing
+import os
+import ssl
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import Mock
 
+import anyio
 import httpx
 import pytest
 
 import tideline
-from support import TIMEOUT_S, Cluster
+from support import TIMEOUT_S, Cluster, eventually
 from tideline import _transport
+from tideline._http2 import Http2Client
 
 SETTINGS = {"attributes": {"matter": "keyword", "privileged": "boolean"}, "cluster_by": "matter", "shards": 1}
 
@@ -101,7 +107,7 @@ FIRSTS = {
     "grant": grant("write"),
     "revoke": lambda client, cases: client.revoke_grant(cases.name),
 }
-CHANGES = FIRSTS | {"remake": remake, "redact": redact}
+CHANGES = FIRSTS | {"remake": remake, "redact": redact, "right overlay": overlay(True)}
 #: What no late request may undo, unless it leaves nothing to protect.
 KEEPS = {
     "drop": lambda it: it["holds"] is None,
@@ -282,3 +288,47 @@ def test_a_child_that_is_forked_while_a_position_is_noted_gets_its_answer(node):
         child.start()
     child.join(TIMEOUT_S)
     assert child.exitcode == 0
+
+
+@pytest.mark.parametrize("error", [anyio.EndOfStream(), ssl.SSLError()], ids=repr)
+def test_a_cut_beneath_http2_is_no_answer(node, monkeypatch, error):
+    monkeypatch.setattr(Http2Client, "request", Mock(side_effect=error))
+    with node.client(http2=True, retry_for_s=0) as client, pytest.raises(tideline.NoAnswer):
+        client.collections()
+
+
+def test_the_guard_judges_a_patch_of_very_many_marks(node):
+    """Applying the patch once for each mark would take hours."""
+    cases = node.client().create_collection("marks", attributes={"tags": "keywords"}, shards=1)
+    marks = [f"privileged {it}" for it in range(30_000)]
+    date = {"Tideline-Position": str(cases.write([{"id": "a"}]))}
+    cases.write(patch=[{"id": "a", "add": {"tags": marks}}])
+
+    def status(removed):
+        patch = {"patch": [{"id": "a", "add": {"tags": marks[:-1]}, "remove": {"tags": [removed]}}]}
+        return node.http.post(
+            f"{node.urls[0]}/v1/collections/marks/write", json=patch, headers=date
+        ).status_code
+
+    assert [status(marks[-1]), status("work product")] == [429, 200]
+
+
+def test_a_job_that_has_waited_closes_nothing_that_was_opened_since(tmp_path, monkeypatch):
+    """The job waits for the lock of a backup, and others close into another archive."""
+    monkeypatch.setenv("TIDELINE_ARCHIVES", str(tmp_path / "cold"))
+    with Cluster(tmp_path / "cluster", nodes=1) as cluster:
+        cases, url = (
+            cluster.client().create_collection("cases"),
+            f"{cluster.urls[0]}/v1/collections/cases/close",
+        )
+        cases.write([{"id": "a"}])
+        cluster.run("backup", "--archive", tmp_path / "cold/slow")
+        fcntl.flock(lock := os.open(tmp_path / "cold/slow/cases", os.O_RDONLY), fcntl.LOCK_EX)
+        assert cluster.http.post(url, json={"archive": str(tmp_path / "cold/slow")}).json()["state"] == "open"
+        cluster.run("collection", "close", "cases", "--archive", tmp_path / "cold/other")
+        cluster.run("collection", "open", "cases")
+        os.close(lock)
+        # A node refuses another change of the collection's state until its job has ended.
+        promote = url.replace("/close", "/promote")
+        eventually("the job's end", lambda: cluster.http.post(promote).status_code != 429)
+        assert cases.describe()["state"] == "open"

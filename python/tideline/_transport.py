@@ -63,7 +63,7 @@ if hasattr(os, "register_at_fork"):
 
 
 class _Late(OutcomeUnknown):
-    """A change without a key was refused as late. A gateway may have sent it twice, with success at first."""
+    """A change was refused as late for good. A gateway may have sent it twice, with success at first."""
 
 
 class _Barred(NoAnswer):
@@ -281,14 +281,14 @@ class Transport:
             dated = self._headers | given(**{POSITION_HEADER: dating.position})
             status, headers, reply = await self.io.request(method, dating.url(url), dated, content, timeout_s)
             self._nodes.has_answered = True
-            late = _lateness(reply) if status == 429 else None
+            late = _lateness(reply) if status != 200 else None
             place = headers.get(POSITION_HEADER, "")
             # A gateway may have dropped the header.
             place = place if PLACE.fullmatch(place) else str(late["position"]) if late else dating.position
             self._nodes.note_answer(dating.position, place)
             if late is None:
                 break
-            if dating.is_for_good and dating.is_in_url:
+            if late["code"] == OutcomeUnknown.code or (dating.is_for_good and dating.is_in_url):
                 raise _Late(late["message"].partition(". If it is still wanted")[0])
             # A new collection of the same name doesn't know the first try's idempotency key.
             if dating.is_in_doubt and late.get("dropped") is True:
@@ -341,7 +341,7 @@ def _lateness(refusal: bytes) -> dict[str, Any] | None:
     """The error, if it is a refusal as late."""
     with suppress(ValueError, LookupError, TypeError):
         error = json.loads(refusal)["error"]
-        return {**error, "position": int(error["position"])}
+        return {"code": "", "message": "", **error, "position": int(error["position"])}
     return None
 
 

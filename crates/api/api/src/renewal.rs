@@ -24,6 +24,9 @@ impl From<Seal> for Renewal {
 }
 
 impl Seal {
+    /// The requests for seals that have one value in this header are answered as of one snapshot, where the node can.
+    pub const PASS_HEADER: &str = "tideline-pass";
+
     /// The seal that a renewal stands for. Its signature is valid only if the renewal is of this one.
     pub fn renewed(
         &self,

@@ -78,6 +78,8 @@ pub struct BackupOptions {
     pub closes_without_room: bool,
     /// Whether the operator has said that any other cluster with a right to the archive is gone for good.
     pub takes_over: bool,
+    /// A name that only this command's backups have now, so that they are sealed as of one snapshot.
+    pub pass: Option<String>,
     pub shared: Arc<Shared>,
 }
 
@@ -128,6 +130,13 @@ impl BackupOptions {
     async fn inheritance(&self, archive: &Archive) -> Result<&Inheritance> {
         let find = async || Inheritance::of(archive).await.map_err(|error| format!("{error:#}"));
         self.shared.inheritance.get_or_init(find).await.as_ref().map_err(|error| anyhow!("{error}"))
+    }
+
+    /// That of its pass, unless another command has made a backup since that began.
+    async fn first_seal(&self, nodes: &Failover, name: &str, old: Option<&Reader>) -> Result<Seal> {
+        let seal = self.seal(&nodes.with_header(Seal::PASS_HEADER, self.pass.as_deref()), name).await?;
+        let is_outdated = self.pass.is_some() && old.is_some_and(|old| old.seal().through > seal.through);
+        if is_outdated { self.seal(nodes, name).await } else { Ok(seal) }
     }
 
     async fn seal(&self, nodes: &Failover, name: &str) -> Result<Seal> {
@@ -224,7 +233,7 @@ async fn try_backup(
         None => archive.first_standing(&plan.site, options.takes_over).await?,
     };
     let current = old.as_ref().and_then(Reader::manifest);
-    let seal = options.seal(nodes, collection).await?;
+    let seal = options.first_seal(nodes, collection, old.as_ref()).await?;
     options.recipients = options.recipients_for(archive, old.as_ref(), &seal).await?;
     let recipients = &options.recipients.clone();
     let reading_key =

@@ -36,6 +36,7 @@ pub async fn repeat<T, F>(nodes: &Failover, send: impl Fn(Client) -> F) -> tidel
 where
     F: Future<Output = tideline_client::Result<T>>,
 {
+    let nodes = nodes.for_one_request();
     with_retries(|| nodes.ask_each(&send)).await
 }
 

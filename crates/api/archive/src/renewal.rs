@@ -30,6 +30,7 @@ pub async fn renew(
     let readers: Vec<_> = stream::iter(readers).buffered(READS_AT_ONCE).collect().await;
     let readers = Vec::from_iter(readers.into_iter().flatten());
     let (mut renewals, mut summaries) = (BTreeMap::new(), BTreeMap::new());
+    let nodes = &nodes.with_header(tideline_api::Seal::PASS_HEADER, options.pass.as_deref());
     for readers in readers.chunks(RenewRequest::MAX_SEALS) {
         let request = RenewRequest { seals: readers.iter().map(stored_seal).collect() };
         let mut reply: Renewed = ask_cluster(nodes, ["backup", "renew"], &request).await?;

@@ -152,8 +152,14 @@ impl Failover {
 
     /// Its requests are refused once the collection with this uid has been dropped, even if another has its name.
     pub fn keeping_to(&self, uid: Option<&str>) -> Self {
-        let keeping = |node: &Client| Client { uid: uid.map(str::to_owned), ..node.clone() };
-        Self { nodes: self.nodes.iter().map(keeping).collect(), ..self.clone() }
+        self.with_header(tideline_api::CollectionBody::UID_HEADER, uid)
+    }
+
+    /// Gives all its requests this header, if there is a value.
+    pub fn with_header(&self, name: &'static str, value: Option<&str>) -> Self {
+        let mut nodes = self.nodes.to_vec();
+        nodes.iter_mut().for_each(|node| node.headers.extend(value.map(|it| (name, it.to_owned()))));
+        Self { nodes: nodes.into(), ..self.clone() }
     }
 
     /// Takes all its calls for tries of one request, which keeps its date.

@@ -101,8 +101,8 @@ pub struct Client {
     witness: Arc<Witness>,
     /// Without these, each request is a call of its own.
     dates: Option<Arc<Dates>>,
-    /// See [`Failover::keeping_to`].
-    uid: Option<String>,
+    /// See [`Failover::with_header`].
+    headers: Vec<(&'static str, String)>,
     in_process: Option<InProcess>,
 }
 
@@ -120,7 +120,7 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             witness: Arc::default(),
             dates: None,
-            uid: None,
+            headers: Vec::new(),
             in_process: None,
         })
     }
@@ -426,7 +426,7 @@ impl Client {
         let request =
             self.group.iter().fold(request, |request, group| request.header(GROUP_HEADER, group.as_bytes()));
         let request =
-            self.uid.iter().fold(request, |request, uid| request.header(CollectionBody::UID_HEADER, uid));
+            self.headers.iter().fold(request, |request, (name, value)| request.header(*name, value));
         let builder = self.key.iter().fold(request, |request, key| request.bearer_auth(key.expose()));
         Request {
             builder,

@@ -123,6 +123,9 @@ impl Request {
             let newer = given.unwrap_or(Place::bare(Snapshot(newer)));
             witness.note_answer(seen, newer);
             builder = match copy {
+                _ if refusal.error.code == ErrorCode::OutcomeUnknown => {
+                    return Err(overtaken(&refusal.error.message));
+                }
                 Some(copy) => copy,
                 None if is_renewable => return Err(Failure::Refused(refusal.into())),
                 None => return Err(overtaken(&refusal.error.message)),

@@ -83,7 +83,7 @@ impl Client {
     pub async fn seal_for_backup(&self, collection: &str, is_for_closing: bool) -> Result<Seal> {
         let request = self.request(Method::GET, &["v1", "collections", collection, "seal"]);
         let closing = [("closing", is_for_closing.then_some(true))];
-        read(request.header("Prefer", Seal::WITH_SIZING).query(&closing)).await
+        read(request.header("Prefer", Seal::WITH_SIZING).header("Prefer", "positions").query(&closing)).await
     }
 
     /// Has a seal signed again, with the digest of its archive's files. This fails with `conflict` if the

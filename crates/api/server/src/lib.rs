@@ -53,6 +53,7 @@ struct App {
     node: Arc<Node>,
     archiving: Arc<Archiving>,
     state_changes: routes::StateChanges,
+    passes: routes::Passes,
     models: EmbeddingModels,
     allowed_hosts: AllowedHosts,
     key_history: KeyHistory,
@@ -122,6 +123,7 @@ pub async fn serve(
     let app = Arc::new(App {
         archiving: Archiving::start(node.clone(), name.clone(), archives),
         state_changes: Default::default(),
+        passes: Default::default(),
         name,
         slow_log: SlowLog::new(node.searcher.admission.latency_goal()),
         key_history: KeyHistory::load(&node).await,

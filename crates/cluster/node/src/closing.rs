@@ -9,15 +9,19 @@ use tideline_state::{
 };
 
 use crate::Node;
-use crate::late::{any_addressee, require_undropped};
+use crate::late::{any_addressee, require_undropped, stage_to_change};
 
+/// The collection that is to take a step, unless that is late.
 fn in_time<'a>(
     cluster_state: &'a ClusterState,
-    name @ Dated(_, sent): Dated<&str>,
+    name: Dated<&str>,
+    step: &LifeStep,
 ) -> Result<&'a Arc<Collection>> {
-    let found = any_addressee(cluster_state, name)?;
-    let changed_at = Some(found.life.changed_at).filter(|&at| at > Snapshot(0));
-    sent.require_current(changed_at, false, "a change of the collection's state").map(|()| found)
+    match step {
+        LifeStep::BeginClosing | LifeStep::Close { .. } => stage_to_change(cluster_state, name, true),
+        LifeStep::Open | LifeStep::OpenFollower => stage_to_change(cluster_state, name, false),
+        _ => any_addressee(cluster_state, name),
+    }
 }
 
 impl Node {
@@ -26,17 +30,22 @@ impl Node {
         self.log.read_index().await?.any_collection(name).cloned()
     }
 
-    /// The collection whose state a request would change. One that is dated before the last such change is refused as late.
-    pub async fn state_to_change(&self, name: Dated<&str>) -> Result<Arc<Collection>> {
-        in_time(&*self.log.read_index().await?, name).cloned()
+    /// The same, unless it is dated before a drop of that name.
+    pub async fn any_addressee(&self, name: Dated<&str>) -> Result<Arc<Collection>> {
+        any_addressee(&*self.log.read_index().await?, name).cloned()
+    }
+
+    /// The collection that a request `closes` or else opens, unless that has gone the other way since the request's date.
+    pub async fn state_to_change(&self, name: Dated<&str>, closes: bool) -> Result<Arc<Collection>> {
+        stage_to_change(&*self.log.read_index().await?, name, closes).cloned()
     }
 
     /// Takes a step, or finds that it has been taken, and returns the collection as it is then.
     pub async fn take_step(&self, name: impl Into<Dated<&str>>, step: LifeStep) -> Result<Arc<Collection>> {
         let name = name.into();
-        let before = self.state_to_change(name).await?;
+        let before = in_time(&*self.log.read_index().await?, name, &step)?.clone();
         self.commit_planned(|cluster_state| {
-            let found = in_time(cluster_state, name)?;
+            let found = in_time(cluster_state, name, &step)?;
             Ok(Command::Life { collection: found.id, seen: cluster_state.position(), step: step.clone() })
         })
         .await?;
@@ -60,7 +69,7 @@ impl Node {
         chain: Option<Digest>,
     ) -> Result<Arc<Collection>> {
         let name = name.into();
-        let found = self.state_to_change(name).await?;
+        let found = self.state_to_change(name, false).await?;
         found.require_own()?;
         if let Stage::Closed | Stage::Opening = found.life.stage {
             let lack = || Error::new(ErrorCode::Closed, format!("{} has been closed meanwhile", found.name));
@@ -104,7 +113,7 @@ impl Node {
     /// Lets a follower take writes. Of a backup that it is taking, it keeps the writes that have arrived.
     pub async fn promote(&self, name: impl Into<Dated<&str>>, how: Promotion) -> Result<Arc<Collection>> {
         let (name, cluster_state) = (name.into(), self.log.read_index().await?);
-        let follower = in_time(&cluster_state, name)?;
+        let follower = any_addressee(&cluster_state, name)?;
         if follower.has_part_of_a_backup() {
             self.cut_short(name, follower, cluster_state.position()).await?;
         }

@@ -12,8 +12,8 @@ use tideline_model::{Author, Change, CollectionId, Dated, DocId, Error, Result, 
 use tideline_replication::Conditions;
 use tideline_signature::SecretKey;
 use tideline_state::{
-    ChainLink, ClusterState, Collection, CollectionSpec, Command, IdempotencyHash, KeptKey, KeyEnds, Origin,
-    ScopeCommand,
+    ChainLink, ClusterState, Collection, CollectionSpec, Command, Credential, IdempotencyHash, KeptKey,
+    KeyEnds, Origin, ScopeCommand,
 };
 use tokio::time::timeout;
 
@@ -35,14 +35,14 @@ impl Node {
     /// Like [`Self::purge`], and records who asked for it.
     pub async fn purge_by(
         &self,
-        author: Option<Author>,
+        by: Option<(Author, Option<Credential>)>,
         collection: impl Into<Dated<&str>>,
         ids: BTreeSet<DocId>,
     ) -> Result<Snapshot> {
         if ids.is_empty() {
             return Err(Error::invalid("ids: name at least one"));
         }
-        let name @ Dated(collection, _) = collection.into();
+        let (name @ Dated(collection, _), (author, credential)) = (collection.into(), by.unzip());
         // The log would refuse it too, but only after its parts had been stored.
         let found = self.addressee(name).await?;
         found.require_writable()?;
@@ -52,8 +52,12 @@ impl Node {
             self.require_unheld(cluster_state, collection, &ids).map_err(as_write_error).boxed()
         };
         let write = Write { changes: ids.iter().cloned().map(Change::Purge).collect(), author };
-        let conditions =
-            &Conditions { check: Some(&check), guard: Some(self.guard(name, false)), ..Default::default() };
+        let conditions = &Conditions {
+            check: Some(&check),
+            guard: Some(self.guard(name, false)),
+            credential: credential.as_ref().and_then(Option::as_ref),
+            ..Default::default()
+        };
         self.replication.writer.write_if(collection, write, None, conditions).await
     }
 

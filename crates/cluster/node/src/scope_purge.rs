@@ -15,7 +15,7 @@ use tideline_model::{
 use tideline_replication::{Checked, Conditions, ScopeQuestion};
 use tideline_runtime::{Charge, Purpose};
 use tideline_search::Lifetimes;
-use tideline_state::{ClusterState, Collection, Command, ShardRef, TakeBack};
+use tideline_state::{ClusterState, Collection, Command, Credential, ShardRef, TakeBack};
 
 use crate::Node;
 use crate::late::addressee;
@@ -57,12 +57,12 @@ impl Node {
     /// If it fails midway, another call purges the rest.
     pub async fn purge_scope(
         &self,
-        author: Option<Author>,
+        by: Option<(Author, Option<Credential>)>,
         collection: impl Into<Dated<&str>>,
         scope: Scope,
         shared: Option<Shared>,
     ) -> Result<PurgedScope> {
-        let name @ Dated(_, sent) = collection.into();
+        let (name @ Dated(_, sent), (author, credential)) = (collection.into(), by.unzip());
         let found = self.addressee(name).await?;
         found.require_writable()?;
         let scope = self.scope_to_purge(&found, scope).await?;
@@ -94,6 +94,7 @@ impl Node {
             let conditions = &Conditions {
                 check: Some(&check),
                 guard: Some(self.guard(name, false)),
+                credential: credential.as_ref().and_then(Option::as_ref),
                 ..Default::default()
             };
             let written = self.replication.writer.write_if(name.0, write, None, conditions).await;

@@ -12,6 +12,7 @@ use tideline_replication::{Conditions, IdempotencyKey};
 use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::Lane;
 use tideline_search::Options;
+use tideline_state::Credential;
 
 use crate::Node;
 use crate::preconditions::{Choice, Demands, Preconditions, require_few_ids};
@@ -54,6 +55,7 @@ pub struct WriteTarget<'a> {
     /// [`Self::FEW_DOCUMENTS`] does without those.
     pub reserve_full_pages: Option<&'a (dyn Fn() -> Result<()> + Sync)>,
     pub author: Option<&'a Author>,
+    pub credential: Option<&'a Credential>,
 }
 
 impl<'a> WriteTarget<'a> {
@@ -73,6 +75,7 @@ impl<'a> WriteTarget<'a> {
             left_out: None,
             reserve_full_pages: None,
             author: None,
+            credential: None,
         }
     }
 
@@ -296,7 +299,13 @@ impl Node {
                     collection,
                     write,
                     key,
-                    &Conditions { check: None, guard, salts_upserts: true, last_purge: None },
+                    &Conditions {
+                        check: None,
+                        guard,
+                        salts_upserts: true,
+                        credential: target.credential,
+                        last_purge: None,
+                    },
                 )
                 .await;
         }
@@ -316,7 +325,13 @@ impl Node {
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
         let last_purge =
             demands.last_purge.filter(|_| self.log.cluster_state().version() >= tideline_model::Version::V8);
-        let conditions = &Conditions { check: Some(&check), guard, salts_upserts: true, last_purge };
+        let conditions = &Conditions {
+            check: Some(&check),
+            guard,
+            salts_upserts: true,
+            credential: target.credential,
+            last_purge,
+        };
         match demands.validated_for {
             Some(_) => self.replication.writer.write_validated_if(collection, write, key, conditions).await,
             None => self.replication.writer.write_if(collection, write, key, conditions).await,

@@ -102,12 +102,6 @@ impl ClusterState {
             .map(|(_, id)| self.collections.get(id).unwrap_or_else(|| &self.closed[id]))
     }
 
-    /// The names that begin so, and that may have had a collection at the snapshot but have none now.
-    pub fn dropped_since<'a>(&'a self, beginning: &str, snapshot: Snapshot) -> impl Iterator<Item = &'a str> {
-        let dropped = starting_with(&self.dropped, beginning).filter(move |it| *it.1 > snapshot);
-        dropped.map(|it| it.0.as_str()).filter(|name| !self.names.contains_key(*name))
-    }
-
     /// It is `Outdated` if the collection has been given another id, so that the sender looks again.
     pub(crate) fn any_by_id(&self, id: CollectionId) -> Result<&Arc<Collection>, Refusal> {
         match self.closed.get(&id) {

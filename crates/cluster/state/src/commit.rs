@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::scope_chain::Link;
-use tideline_model::{CollectionId, Digest, DocId, NodeId, ShardId, Snapshot};
+use tideline_model::{CollectionId, Digest, DocId, NodeId, ShardId, Snapshot, Value};
 
 use crate::{IdHashes, Incarnation};
 
@@ -47,6 +47,9 @@ pub struct Commit {
     /// The commit is refused if its collection has had a later purge, of any id. This needs version 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_purge: Option<Snapshot>,
+    /// The commit is refused once this has been revoked. This needs version 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credential: Option<Credential>,
     /// The position at which the write was found not to be late. It is refused if a [`crate::TakeBack`] may concern it since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guarded_at: Option<Snapshot>,
@@ -62,6 +65,24 @@ pub struct Commit {
     /// Overrides [`crate::ShardState::MAX_PENDING`], so that a simulation can reach that limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_pending: Option<usize>,
+}
+
+/// A request that makes some writes late, if they are dated before it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TakeBack {
+    /// A purge of this scope begins. It is `Outdated` if another has begun since the position `seen`.
+    Scope { scope: Value, seen: Snapshot },
+    /// These documents are to keep their protections as they are.
+    Affirm(IdHashes),
+}
+
+/// What allows a write.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Credential {
+    /// The API key with this hash.
+    Key(Digest),
+    /// This group's grant, as it was at this position.
+    Grant(Arc<str>, Snapshot),
 }
 
 /// What a write adds to its scopes' hash chains, and what that was worked out from.

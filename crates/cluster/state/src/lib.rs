@@ -70,7 +70,8 @@ pub use command::{
     CheckpointProgress, Command, Emptying, Outcome, Refusal, RestoreBatch, ScopeCommand, Ticket,
 };
 pub use commit::{
-    AttributeBits, Commit, IdBits, IdempotencyHash, KeptAnswer, KeptKey, PartCopies, ScopeLinks,
+    AttributeBits, Commit, Credential, IdBits, IdempotencyHash, KeptAnswer, KeptKey, PartCopies, ScopeLinks,
+    TakeBack,
 };
 pub use credentials::{
     AccessCopy, AccessStep, ApiKey, COPIED_KEYS_MARK, KeysAndGrants, Safeguard, SignerRecord,
@@ -94,5 +95,4 @@ pub use shard::{
     Backlog, ChainLink, Move, PendingWrite, ReplicaAssignment, ShardRef, ShardRole, ShardState, Size,
 };
 pub use split_records::{ChildHistory, SplitStep, Splits};
-pub use take_backs::TakeBack;
 pub use tickets::TicketTable;

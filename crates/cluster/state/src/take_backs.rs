@@ -1,23 +1,15 @@
 //! Records two requests that take a late write back without leaving a trace in its documents: the purge of a scope, which
-//! can't name the ids that are yet to come, and a load that finds its protections in place. It all needs version 8.
+//! can't name the ids that are yet to come, and a load that finds its protections in place. A revocation takes back
+//! the writes of its key or grant. It all needs version 8.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{CollectionId, Snapshot, Value};
+use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Value};
 
 use crate::recent_ids::RecentIds;
-use crate::{ClusterState, Collection, Commit, Concern, IdHashes, Outcome, Refusal};
-
-/// A request that makes some writes late, if they are dated before it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum TakeBack {
-    /// A purge of this scope begins. It is `Outdated` if another has begun since the position `seen`.
-    Scope { scope: Value, seen: Snapshot },
-    /// These documents are to keep their protections as they are.
-    Affirm(IdHashes),
-}
+use crate::{ClusterState, Collection, Commit, Concern, Credential, IdHashes, Outcome, Refusal, TakeBack};
 
 /// The positions of a collection's [`TakeBack`]s.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -86,8 +78,22 @@ impl ClusterState {
         Ok(at)
     }
 
+    fn require_unrevoked(&self, credential: &Credential) -> Result<(), Error> {
+        match credential {
+            Credential::Key(hash) if self.api_key(*hash).is_none() => {
+                Err(Error::new(ErrorCode::Unauthorized, "this API key has been revoked during the request"))
+            }
+            Credential::Grant(group, seen) if self.grant_changed_at(group) > Some(*seen) => Err(Error::new(
+                ErrorCode::Overloaded,
+                "your group's grant changed during the request; send it again",
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Sends a commit back to its guard if it may have been taken back since that looked.
     pub(crate) fn check_guard(&self, collection: &Collection, commit: &Commit) -> Result<(), Refusal> {
+        commit.credential.iter().try_for_each(|it| self.require_unrevoked(it))?;
         let Some((since, part)) = commit.guarded_at.zip(commit.parts.first()) else { return Ok(()) };
         let is_overtaken = collection.take_backs.last_scope_purge > since
             || self.may_have_affirmed(collection, commit.ids.as_ref(), since);

@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, header};
 use tideline_api::{Secret, USER_HEADER};
 use tideline_model::{AccessRole, Author, Digest, Error, ErrorCode, Grant, Result};
 use tideline_scheduler::Account;
-use tideline_state::{ApiKey, ClusterState, ConfiguredKey};
+use tideline_state::{ApiKey, ClusterState, ConfiguredKey, Credential};
 
 use super::clock::now;
 use super::deadline::{KeyWait, read_log_for_search};
@@ -162,6 +162,22 @@ impl Caller {
     pub async fn confirm(&self, app: &App) -> Result<()> {
         app.node.log.read_index().await?;
         self.is_valid_in(app, &app.node.log.cluster_state())
+    }
+
+    /// Like [`Self::confirm`], for a write, which may take long. Returns what the log is to check again at its commit. `group`
+    /// is that of a person's grant.
+    pub async fn credential(&self, app: &App, group: Option<&Arc<str>>) -> Result<Option<Credential>> {
+        let cluster_state = app.node.log.read_index().await?;
+        self.is_valid_in(app, &cluster_state)?;
+        let credential = match self {
+            Self::Key(key) => Some(Credential::Key(key.hash)),
+            Self::Person(person) => {
+                let group = group.or(person.grants.all().first().map(|it| &it.group));
+                group.map(|it| Credential::Grant(it.clone(), cluster_state.position()))
+            }
+            _ => None,
+        };
+        Ok(credential.filter(|_| cluster_state.version() >= tideline_model::Version::V8))
     }
 
     pub fn is_valid_in(&self, app: &App, cluster_state: &ClusterState) -> Result<()> {

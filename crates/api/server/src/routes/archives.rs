@@ -13,7 +13,7 @@ use tideline_model::{Digest, Error};
 use tideline_scheduler::Lane;
 
 use super::Shared;
-use super::seals::{backup_digest, holds_of, seal_of};
+use super::seals::{backup_digest, holds_of};
 use super::standing::Archived;
 use crate::archiving::site_of;
 use crate::auth::Caller;
@@ -87,6 +87,7 @@ pub async fn sign_ending(
 pub async fn renew_seals(
     State(app): Shared,
     Extension(caller): Extension<Caller>,
+    headers: header::HeaderMap,
     body: Body,
 ) -> HandlerResult {
     let (RenewRequest { seals }, _share) = app.other_bodies.read(body, parse).await?;
@@ -96,6 +97,7 @@ pub async fn renew_seals(
     }
     let (key, cluster_state) = app.node.key_in_use().await?;
     let site = site_of(&cluster_state);
+    let pass = app.passes.of(&headers, &cluster_state);
     let renew = move |StoredSeal { collection: name, gist, through, files }| {
         let collection = cluster_state.collection(&name).ok().filter(|it| {
             caller.administers(&name)
@@ -104,8 +106,9 @@ pub async fn renew_seals(
         })?;
         let seal = Seal {
             files: Some(files.parse::<Digest>().ok()?.to_string()),
-            ..seal_of(&cluster_state, collection)
+            ..super::passes::seal_in(pass.as_ref(), &cluster_state, collection).1
         };
+        let seal = if pass.is_some() { seal } else { super::passes::from_version_7::readable(seal) };
         let is_same = through <= seal.through && seal.gist().to_string() == gist;
         is_same.then(|| (name, seal.signed(&key).into()))
     };

@@ -148,6 +148,9 @@ pub async fn describe(
 pub struct DropParameters {
     /// Drops it although no backup has followed its last purge. Its archives then keep the purged content.
     keep_purged_in_archives: Option<bool>,
+    /// Stands in for the header `Tideline-Position`.
+    #[expect(dead_code, reason = "the middleware reads it")]
+    position: Option<u64>,
 }
 
 /// Drop a collection with all its snapshots
@@ -157,7 +160,7 @@ pub async fn remove(
     State(app): Shared,
     Extension(sent): Extension<Sent>,
     Path(name): Path<String>,
-    QueryString(DropParameters { keep_purged_in_archives }): QueryString<DropParameters>,
+    QueryString(DropParameters { keep_purged_in_archives, .. }): QueryString<DropParameters>,
 ) -> HandlerResult {
     let cluster_state = app.node.log.read_index().await?;
     let found = cluster_state

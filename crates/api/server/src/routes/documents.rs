@@ -41,6 +41,7 @@ pub(super) struct Destination {
     filter_made_for: Option<CollectionId>,
     may_hide: bool,
     author: Author,
+    credential: Option<tideline_state::Credential>,
 }
 
 impl Destination {
@@ -52,7 +53,7 @@ impl Destination {
         Dated(name, sent): Dated<&str>,
         idempotency_key: Option<String>,
     ) -> Result<Self> {
-        caller.confirm(app).await?;
+        let credential = caller.credential(app, caller.group_grant().map(|it| &it.group)).await?;
         let (access_filter, filter_made_for) =
             caller.access_filter_in(name, &app.node.log.cluster_state())?.unzip();
         Ok(Self {
@@ -64,6 +65,7 @@ impl Destination {
             filter_made_for,
             may_hide: caller.grant().may_hide(),
             author: caller.author(user),
+            credential,
         })
     }
 
@@ -80,6 +82,7 @@ impl Destination {
             left_out: None,
             reserve_full_pages: None,
             author: Some(&self.author),
+            credential: self.credential.as_ref(),
         }
     }
 }

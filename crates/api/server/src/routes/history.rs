@@ -16,7 +16,7 @@ use utoipa::IntoParams;
 
 use super::Shared;
 use super::collections::described;
-use super::seals::{Unsealed, seal_of, unseal};
+use super::seals::{Unsealed, unseal};
 use crate::auth::Caller;
 use crate::extract::{Path, QueryString};
 use crate::reply::{HandlerResult, json, to_json};
@@ -44,8 +44,10 @@ pub async fn seal(
     let (key, cluster_state) = app.node.key_in_use().await?;
     let collection = cluster_state.collection(&name)?;
     if closing == Some(true) { collection.require_history() } else { collection.require_whole() }?;
+    let pass = app.passes.of(&headers, &cluster_state);
+    let (collection, mut seal) = super::passes::seal_in(pass.as_ref(), &cluster_state, collection);
     app.node.note_seal(collection).await;
-    let mut seal = seal_of(&cluster_state, collection);
+    seal = super::passes::from_version_7::for_backup(seal, &headers);
     // Earlier releases refuse a seal with a field that they don't know.
     seal.automatic &= headers.get("Prefer").is_some_and(|it| it == Seal::WITH_SIZING);
     Ok(json(&seal.signed(&key)))

@@ -20,6 +20,7 @@ mod known_archives;
 mod known_histories;
 mod load;
 mod objections;
+mod passes;
 mod position;
 mod production;
 mod receipts;
@@ -56,6 +57,7 @@ use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::passes::Passes;
 pub use self::states::StateChanges;
 use crate::App;
 use crate::auth::{authorize, header_parameters, refuse_unrouted};

@@ -39,13 +39,13 @@ pub async fn purge(
     app.archiving.waiting_purges.wait(&name).await?;
     let read = |body| app.write_bodies.read(body, parse::<PurgeRequest>);
     let ((request, share), permit) = app.admit_write(body, read).await?;
-    caller.confirm(&app).await?;
+    let credential = caller.credential(&app, None).await?;
     let (node, target) = (app.node.clone(), request.into_target()?);
     let (collection, author) = (name.clone(), caller.author(&user));
     // Like any write, it has a task of its own, so that it goes on if its client hangs up.
     let task = async move {
         let _held = (share, permit);
-        let (author, name) = (Some(author), Dated(&*collection, sent));
+        let (author, name) = (Some((author, credential)), Dated(&*collection, sent));
         match target {
             PurgeTarget::Ids(ids) => {
                 let purged = node.purge_by(author, name, ids.into_iter().collect()).await;

@@ -91,7 +91,12 @@ async fn change(
     let read = |json: &[u8]| if json.is_empty() { Ok(None) } else { parse::<Option<ArchiveChoice>>(json) };
     let (choice, _share) = app.other_bodies.read(body, read).await?;
     caller.confirm(&app).await?;
-    let found = app.node.state_to_change(Dated(&*name, sent)).await?;
+    let found = match change {
+        Change::Close | Change::Open => {
+            app.node.state_to_change(Dated(&name, sent), change == Change::Close).await?
+        }
+        Change::Promote => app.node.any_addressee(Dated(&name, sent)).await?,
+    };
     let recorded = found.life.follows.as_ref().or(found.life.closed_into.as_ref());
     let archive = choice.and_then(|it| it.archive).or(recorded.map(ToString::to_string));
     let archive = match change {
@@ -108,14 +113,17 @@ async fn change(
         return Ok(json(&described(&app, &found)));
     }
     let start = || {
-        let work = run(
-            app.clone(),
-            own_client(super::own_router(app.clone()), &headers),
-            name.clone(),
-            change,
-            archive.clone(),
-        );
-        joined(tokio::spawn(work.map_err(refusal))).boxed().shared()
+        let mut nodes = own_client(super::own_router(app.clone()), &headers);
+        // The job may wait, or this node may be paused, while others close and open the collection.
+        if change != Change::Promote {
+            nodes = nodes.dated_at(found.life.changed_at.max(found.made_at()));
+        }
+        let work = run(app.clone(), nodes, name.clone(), change, archive.clone());
+        // The next request may be newer than what has overtaken this one.
+        let unless_late = |error: tideline_archive::Error| async move {
+            error.downcast_ref().is_some_and(Failure::is_late).then_some(()).ok_or_else(|| refusal(error))
+        };
+        joined(tokio::spawn(work.or_else(unless_late))).boxed().shared()
     };
     let job = app.state_changes.join(&name, (change, archive.clone()), start)?;
     if let Ok(outcome) = tokio::time::timeout(PATIENCE, job.clone()).await {

@@ -72,6 +72,7 @@ pub async fn run(arguments: Backup) -> Result<()> {
         let options = BackupOptions {
             is_one_of_all,
             mends,
+            pass: Some(format!("{} {:?}", std::process::id(), std::time::SystemTime::now())),
             takes_over: arguments.take_over,
             merges: arguments.every.is_some(),
             ..backup_options(recipients.clone())

@@ -20,7 +20,7 @@ use tideline_replication::{Checked, Guard};
 use tideline_runtime::Env;
 use tideline_search::Searcher;
 use tideline_state::{
-    AttributeBits, ClusterState, Collection, Command, Concern, IdHashes, KeysAndGrants, TakeBack,
+    AttributeBits, ClusterState, Collection, Command, Concern, IdHashes, KeysAndGrants, Stage, TakeBack,
 };
 
 use crate::Node;
@@ -123,6 +123,19 @@ pub(crate) fn require_no_regrant(
     )
 }
 
+/// The collection that a request is to close, or else to open. It is late if the collection has since gone the other way.
+/// So a closing or an opening keeps one date through all its steps.
+pub(crate) fn stage_to_change<'a>(
+    cluster_state: &'a ClusterState,
+    name @ Dated(_, sent): Dated<&str>,
+    closes: bool,
+) -> Result<&'a Arc<Collection>> {
+    let found = any_addressee(cluster_state, name)?;
+    let has_turned = closes == matches!(found.life.stage, Stage::Open | Stage::Opening);
+    let turned_at = has_turned.then_some(found.life.changed_at);
+    sent.require_current(turned_at, false, "a change of the collection's state").map(|()| found)
+}
+
 fn dropped(name: &str) -> Error {
     Late::Dropped.refusal(&format!("the new start of {name} after it was dropped"))
 }
@@ -144,7 +157,12 @@ impl KnownProtections {
 impl Node {
     /// Makes late every earlier write that would change a protection of these documents, which a load has found as it
     /// wants them at the snapshot `planned_at`. Returns whether it is certain that they still are.
-    pub async fn affirm(&self, id: CollectionId, ids: Vec<DocId>, planned_at: Snapshot) -> Result<bool> {
+    pub(crate) async fn affirm(
+        &self,
+        id: CollectionId,
+        ids: Vec<DocId>,
+        planned_at: Snapshot,
+    ) -> Result<bool> {
         let ids = self.env.compute(ids.len() as u64, move || IdHashes::of_all(ids.iter())).await;
         self.commit(Command::TakeBack(id, TakeBack::Affirm(ids.clone()))).await?;
         let state = self.log.cluster_state();
@@ -156,7 +174,7 @@ impl Node {
     }
 
     /// The attributes that can protect a document, if the cluster can record that they have been affirmed.
-    pub fn affirmable(&self, state: &ClusterState, collection: &Collection) -> Vec<String> {
+    pub(crate) fn affirmable(&self, state: &ClusterState, collection: &Collection) -> Vec<String> {
         let protections = self.protections.of(state, collection);
         protections.attributes().filter(|_| state.version() >= Version::V8).cloned().collect()
     }

@@ -148,6 +148,8 @@ pub struct Loader<'a> {
     request: Digest,
     plans: u32,
     contention: Option<Contention>,
+    /// The places of the records whose protections it has affirmed.
+    affirmed: BTreeSet<usize>,
 }
 
 /// What the last plan ran into, once a load has been overtaken twice. Reviewers who keep tagging would overtake a
@@ -393,7 +395,17 @@ impl<'a> Loader<'a> {
                 .map(|(load, by_id)| (if has_key { load.digest() } else { Digest::default() }, load, by_id))
         };
         let (request, load, by_id) = node.env.compute(bytes, validate).await?;
-        Ok(Self { node, target, collection, load, by_id, request, plans: 0, contention: None })
+        Ok(Self {
+            node,
+            target,
+            collection,
+            load,
+            by_id,
+            request,
+            plans: 0,
+            contention: None,
+            affirmed: BTreeSet::new(),
+        })
     }
 
     pub fn schema(&self) -> &Schema {
@@ -436,6 +448,9 @@ impl<'a> Loader<'a> {
     /// Writes the plan's documents. Returns `None` if one of them has changed meanwhile, so that nothing was written
     /// and another plan is needed.
     pub async fn commit(&mut self, plan: LoadPlan) -> Result<Option<Loaded>> {
+        if !self.affirm(&plan).await? {
+            return Ok(None);
+        }
         let (planned, last_purge) = (plan.documents.len(), plan.last_purge);
         let loaded = match self.target.key() {
             Some(name) => Box::pin(self.commit_once(plan, &name)).await,
@@ -458,6 +473,21 @@ impl<'a> Loader<'a> {
         let cluster_state = self.node.log.cluster_state();
         let collection = cluster_state.collection_by_id(self.collection.id).ok();
         last_purge.zip(collection).is_some_and(|(known, it)| it.last_purge() > known)
+    }
+
+    /// A load that replaces may be sent to take a wrong one back, and then finds nothing to write. Returns whether the plan stands.
+    async fn affirm(&mut self, plan: &LoadPlan) -> Result<bool> {
+        if !self.load.replaces || plan.refusal().is_some() {
+            return Ok(true);
+        }
+        let names = self.node.affirmable(&self.node.log.cluster_state(), &self.collection);
+        let is_due = |&place: &usize| {
+            matches!(plan.verdicts[place].1, Ok(LoadOutcome::Unchanged | LoadOutcome::Overruled))
+                && names.iter().any(|name| self.load.owns(&self.load.records[place], name))
+        };
+        let places = (0..plan.verdicts.len()).filter(is_due).filter(|&it| self.affirmed.insert(it));
+        let ids = Vec::from_iter(places.map(|place| plan.verdicts[place].0.clone()));
+        Ok(ids.is_empty() || self.node.affirm(self.collection.id, ids, plan.snapshot).await?)
     }
 
     async fn commit_without_key(&self, mut plan: LoadPlan) -> Result<Loaded> {

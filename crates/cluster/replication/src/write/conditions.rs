@@ -7,7 +7,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::{BoxFuture, OptionFuture};
 use tideline_model::{Result, Snapshot, Write};
-use tideline_state::{AttributeBits, ClusterState, Collection, Command, Commit, IdHashes, Outcome, Refusal};
+use tideline_state::{
+    AttributeBits, ClusterState, Collection, Command, Commit, Credential, IdHashes, Outcome, Refusal,
+};
 
 use super::group::Group;
 use crate::Writer;
@@ -56,6 +58,8 @@ pub struct Conditions<'a> {
     pub salts_upserts: bool,
     /// See [`Commit::last_purge`].
     pub last_purge: Option<Snapshot>,
+    /// See [`Commit::credential`].
+    pub credential: Option<&'a Credential>,
 }
 
 impl Checked {
@@ -203,7 +207,8 @@ impl Writer {
                     (1, None) => checker.run(self.log.cluster_state(), &commit).await?,
                     _ => checker.run(self.log.read_index().await?, &commit).await?,
                 };
-                commit = Commit { last_purge: checker.conditions.last_purge, ..passed.attach_to(commit) };
+                let Conditions { last_purge, credential, .. } = *checker.conditions;
+                commit = Commit { last_purge, credential: credential.cloned(), ..passed.attach_to(commit) };
             }
             let commit = self.past_known_rivals(commit, ids).await;
             match group.commit(&self.log, command(commit)).await? {

@@ -273,7 +273,10 @@ impl Writer {
                     let message = format!(
                         "a copy of this request was write {number}, and {name} has been dropped since"
                     );
-                    return Err(Error::new(ErrorCode::Conflict, message));
+                    return Err(Error {
+                        late: Some(Late::Dropped),
+                        ..Error::new(ErrorCode::OutcomeUnknown, message)
+                    });
                 }
                 Some(Err(error)) if error.code.is_retryable() => return Err(error),
                 _ => {}

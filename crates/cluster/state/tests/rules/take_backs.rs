@@ -1,6 +1,6 @@
 //! Purges of scopes and affirmed protections, which send a commit back to its guard.
 
-use tideline_model::{DocId, Value};
+use tideline_model::{DocId, Grant, Value};
 
 use super::*;
 
@@ -40,4 +40,27 @@ fn an_affirmation_overtakes_the_guards_of_its_ids_and_once_forgotten_all_older_o
     story.tick(2);
     assert_eq!(write_guarded(&mut story, "b", before), OVERTAKEN);
     write_guarded(&mut story, "a", at).unwrap();
+}
+
+#[test]
+fn a_commit_is_refused_once_its_key_or_grant_has_gone() {
+    let mut story = Story::new();
+    let key = ApiKey { name: "ada".into(), hash: Digest::of(b"secret"), grant: Grant::EVERYTHING };
+    let set_grant = |story: &mut Story, grant: Option<Grant>| {
+        let (group, seen) = ("staff".to_owned(), story.state.position());
+        story.log(&Command::SetGrant { group, grant: grant.map(Into::into), seen }).unwrap()
+    };
+    story.log(&Command::CreateKey(key.clone().into())).unwrap();
+    let granted_at = set_grant(&mut story, Some(Grant::EVERYTHING));
+    let credentials = [Credential::Key(key.hash), Credential::Grant("staff".into(), granted_at)];
+    let write = |story: &mut Story, credential| {
+        story.commit(&Commit { credential: Some(credential), ..story.commit_on(&[1, 2]) })
+    };
+    assert!(credentials.clone().into_iter().all(|it| write(&mut story, it).is_ok()));
+    story.log(&Command::RevokeKey(key.name)).unwrap();
+    set_grant(&mut story, None);
+    assert_eq!(
+        credentials.map(|it| code(write(&mut story, it))),
+        [ErrorCode::Unauthorized, ErrorCode::Overloaded]
+    );
 }

@@ -124,6 +124,8 @@ pub fn rewrite_as(archive: &Path, writes: &[Value], version: u32, key: &SecretKe
                 ends: None,
                 files: None,
                 automatic: false,
+                added_at: Default::default(),
+                names_changed_at: None,
                 ..serde_json::from_value(seal).unwrap()
             };
             *manifest = json!({"version": 1, "seal": seal.signed(key), "runs": [run]});

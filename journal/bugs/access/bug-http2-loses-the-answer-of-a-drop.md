@@ -1,0 +1,13 @@
+# With HTTP/2, Python lost the answer of a drop behind a proxy
+
+**How it showed.** A drop that nginx answered after a graceful GOAWAY was an unknown outcome. A cut TLS connection raised errors of `anyio` and `ssl`, with no retry.
+
+**Found by** a model that tested the clients.
+
+**Cause.** httpx gives up all streams at a GOAWAY, and passes on the errors of the layers beneath it.
+
+**Fix.** A change without an idempotency key goes over HTTP/1.1, if the address speaks that. Those errors are `NoAnswer`.
+
+**Test.** `test_a_client_of_http2_sends_over_http1_what_it_cannot_repeat` and `test_a_cut_beneath_http2_is_no_answer`. A proxy that speaks only HTTP/2 still loses the answer: `test_python_reads_the_last_answer_of_a_connection_that_a_proxy_ends`.
+
+**Cost.** One more request, and one more connection.
