@@ -17,4 +17,4 @@
 
 **Test.** `equal_nodes_agree_on_which_answers_are_too_large`. `equal_nodes_agree_on_which_bodies_are_too_large` is expected to fail.
 
-**Cost.** The largest answer on the nodes of the find is as before, 31,500 hits. On a large and empty node it is a little smaller.
+**Cost.** The nodes of the find answer up to 31,250 hits, where they had begun to disagree at about 31,750. On a large and empty node it is a little smaller.

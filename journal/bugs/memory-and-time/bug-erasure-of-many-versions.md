@@ -10,4 +10,4 @@
 
 **Test.** `a_purged_documents_changes_are_not_listed_again_for_each_version`, and `more_purges_of_the_same_documents` in the sweep.
 
-**Cost.** None.
+**Cost.** None. The same erasure takes 2.5 s of CPU, in an unoptimised build on a busy machine.

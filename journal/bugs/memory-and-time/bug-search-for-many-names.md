@@ -12,4 +12,4 @@ A turn of statistics takes at most 16,384 look-ups. The terms, the shares and th
 
 **Test.** `more_collections`, `more_shards` and `longer_texts_and_expressions` in the sweep.
 
-**Cost.** None that shows: a word adds one addition and one comparison to compiling. The same search takes the node from 105 to 112 MiB.
+**Cost.** It was not timed. A word adds one addition and one comparison to compiling. The same search takes the node from 105 to 112 MiB.
