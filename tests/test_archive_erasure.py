@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from archive_reader import newest_record
+from known_issues import KNOWN_ISSUE, promise
 from test_archive_ahead import go_back, restart
 from test_archives import Case
 from test_archives_that_change import lone_node, new_recipient  # noqa: F401
@@ -244,3 +245,15 @@ def test_a_drop_waits_for_the_backup_of_a_purge(cluster, way_out):
         case.backup()
         cluster.run(*drop)
     assert (case.found(), "secret" in case.archived_text()) == ("not_found", way_out != "a backup")
+
+
+@KNOWN_ISSUE
+def test_a_drop_leaves_purged_content_in_no_archive(cluster):
+    case = Case(cluster)
+    case.write("a", "secret")
+    case.backup()
+    case.purge("a")
+    case.backup("other")
+    was_dropped = case.send("DELETE", "").is_success
+    cluster.spawn("backup", "--archive", "archive").communicate()
+    promise(not was_dropped or "secret" not in case.archived_text())
