@@ -83,7 +83,7 @@ def allow_no_deletion(request, forward):
 
 def interrupt(request, forward):
     """Lets a backup store its runs, and nothing that would list them."""
-    puts_content = request.command == "PUT" and request.body
+    puts_content = request.command == "PUT" and request.body and "/.archive" not in request.path
     is_refused = puts_content and not request.path.endswith((".heads", ".bodies"))
     return refusal(403, "AccessDenied") if is_refused else allow_no_deletion(request, forward)
 

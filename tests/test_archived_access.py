@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from archive_reader import newest_record
 from support import eventually
 from test_archives import Case
 from test_closing import relay
@@ -128,3 +129,15 @@ def test_a_revocation_and_a_drop_wait_for_no_backup_and_a_new_filter_does(sites)
         assert (backup.returncode, status(sites.second, new)) == (0, 401)
         sites.back_up(slow)
         eventually("the new key", lambda: status(sites.second, new) == 200)
+
+
+@pytest.mark.parametrize("flags", [[], ["--recipient", PUBLIC_KEY]])
+def test_a_check_names_damaged_keys_and_grants(sites, flags):  # noqa: F811
+    Case(sites.first)
+    sites.first.run("backup", *WITH_ACCESS, *flags)
+    sites.first.run("check-archive", *ALL)
+    record = newest_record(Path("archive"), ".access")
+    record.write_bytes(record.read_bytes()[:-20])
+    assert record.name in sites.first.refuse("check-archive", *ALL)
+    sites.first.run("backup", *ALL)
+    sites.first.run("check-archive", *ALL)

@@ -291,7 +291,7 @@ async fn a_hold_blocks_purging_and_dropping_also_after_a_restore() {
             operate(&format!("hold cases {label} --release"), serve).await.unwrap();
         }
         operate("purge cases memo --yes", serve).await.unwrap();
-        serve.client.drop_collection("cases").await.unwrap();
+        serve.client.drop_keeping_purged_in_archives("cases").await.unwrap();
     }
 }
 
