@@ -6,9 +6,12 @@
 
 **Cause.** A drop frees no keys, and the restore added each again under the new id.
 
-**Cure.** From version 8 on, a restore leaves out a key that the collection already has through an ancestor. It also takes over those that a dropped collection of its name had from an archive.
-That alone still failed on real nodes, since the keys also passed through the log. So the node first asks a voter which it has, and proposes only the rest.
+**Cure.** From version 8 on, a restore takes each answer away from the dropped collection of its name, and the whole key if that had it from an archive too. Keys that the collection has already are not proposed again.
 
-**Tests.** `a_drop_and_a_restore_keep_each_key_once`, `only_the_keys_that_a_collection_lacks_are_left_to_restore`
+**Still open.** The collection that made a key keeps its 100 bytes, since they refuse a late copy of the request. So keys without answers are still doubled once.
+
+**A wrong guess.** The first cure relied on the restored collection's ancestors, and passed its test. But a real restore has none, which only the rerun on real nodes showed.
+
+**Tests.** `a_drop_and_a_restore_keep_each_answer_once`, `only_the_keys_that_a_collection_lacks_are_left_to_restore`
 
 **Cost.** Each restored key is looked up once in each hour's group, and each page of them takes one more read from a voter.

@@ -35,7 +35,7 @@ impl Log {
         Err(self.no_quorum())
     }
 
-    /// Those of an archive's keys that the collection doesn't have, as it does after a drop and a restore in one cluster.
+    /// Those of an archive's keys that the collection doesn't have, as it does when it is opened, or a restore is repeated.
     /// In the log the others would take as much memory again. It is quickest for a page of [`Self::keys`].
     pub async fn new_keys_among(&self, collection: CollectionId, keys: Vec<KeptKey>) -> Result<Vec<KeptKey>> {
         let mut new = BTreeMap::from_iter(keys.into_iter().map(|key| (key.hash, key)));

@@ -295,7 +295,7 @@ impl IdempotencyTable {
     }
 
     fn restore(&mut self, state: &ClusterState, collection: CollectionId, keys: &[KeptKey]) {
-        // A drop frees no keys, so from version 8 on a restore adds no second copy of one.
+        // A drop frees no keys, so from version 8 on a restore takes over what it can of them.
         let restored = state.collections.get(&collection).filter(|_| state.version() >= Version::V8);
         let strangers = restored.map(|restored| {
             let mut namesakes = state.namesakes_dropped_after(&restored.name, Snapshot(0));
@@ -305,6 +305,7 @@ impl IdempotencyTable {
         for key in keys {
             if let Some(strangers) = &strangers {
                 self.forget_restored_copies(key, strangers);
+                self.forget_first_answer(key, strangers);
                 let has_it = |(_, keys, through): (_, &Keys, _)| {
                     key.number <= through && keys.get(&key.hash).is_some_and(|it| it.is(key))
                 };
@@ -323,6 +324,25 @@ impl IdempotencyTable {
                 .entry(collection)
                 .or_default()
                 .insert(key.hash, KeyedWrite(key.digest.into(), key.number, chain, answer));
+        }
+    }
+
+    /// Takes the key's answer from the dropped collection that gave it. The key stays, to refuse a late copy of its request.
+    fn forget_first_answer(&mut self, key: &KeptKey, dropped: &BTreeSet<CollectionId>) {
+        for generation in self.generations.iter_mut().filter(|_| key.answer.is_some()) {
+            for id in dropped {
+                if generation
+                    .by_collection
+                    .get(id)
+                    .and_then(|it| it.get(&key.hash))
+                    .is_some_and(|it| it.is(key))
+                {
+                    let keys = Arc::make_mut(generation).by_collection.entry(*id).or_default();
+                    keys.entry(key.hash).and_modify(|write| write.3 = None);
+                    let counted = self.answer_bytes.entry(generation.ends_at_tick + TICKS_KEPT);
+                    counted.and_modify(|bytes| *bytes -= bytes_in_memory(&key.answer));
+                }
+            }
         }
     }
 
