@@ -36,10 +36,10 @@ use crate::plan::{Progress, plan, repeat};
 use crate::purge_pause::PurgePause;
 use crate::reader::{Misplaced, Reader};
 use crate::reading_key::ReadingKey;
-use crate::record::Record;
+use crate::record::{Record, Standing};
 use crate::sequel::{has_history_of, require_sequel};
 use crate::series::{Newest, Overtaken};
-use crate::standing::{Standing, Wish};
+use crate::standing::Wish;
 use crate::store::Archive;
 use crate::wire::{Plan, PurgesWait};
 

@@ -20,11 +20,11 @@ use crate::manifest::MANIFEST;
 use crate::ownership::Intent;
 use crate::plan::{Progress, describe, take_step};
 use crate::reader::Reader;
-use crate::restore::RestoreOptions;
+use crate::record::Standing;
 use crate::series::Overtaken;
-use crate::standing::{Standing, Wish};
+use crate::standing::Wish;
 use crate::store::Archive;
-use crate::take::Taking;
+use crate::take::{RestoreOptions, Taking};
 use crate::wire::Step;
 
 /// A node that is up has deleted its replicas long before.

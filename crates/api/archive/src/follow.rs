@@ -13,10 +13,10 @@ use crate::access::{self, AccessTaken};
 use crate::ownership::{Intent, Knowledge, Local, Site, State, Tenure, Verdict, decide};
 use crate::plan::{ask_cluster, describe, plan, take_step};
 use crate::reader::Reader;
-use crate::restore::RestoreOptions;
-use crate::standing::{Owner, Standing, state_of};
+use crate::record::{Owner, Standing};
+use crate::standing::state_of;
 use crate::store::{Archive, COLLECTIONS_AT_ONCE, READS_AT_ONCE};
-use crate::take::Taking;
+use crate::take::{RestoreOptions, Taking};
 use crate::wire::{AccessPurpose, Follower, Followers, FollowersRequest, Step, TakeAccess};
 
 /// What one look at the archive has done to a collection.

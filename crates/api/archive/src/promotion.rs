@@ -15,7 +15,7 @@ use crate::backup::{BackupOptions, backup};
 use crate::follow::{Followed, SecondSite};
 use crate::plan::{describe, repeat, take_step};
 use crate::reader::Reader;
-use crate::standing::Owner;
+use crate::record::Owner;
 use crate::take::Taking;
 use crate::wire::{AccessPurpose, Step, TakeAccess};
 

@@ -17,9 +17,8 @@ use crate::earlier::{ArchiveManifest, head_of};
 use crate::encryption::Recipients;
 use crate::manifest::{KEYS, ListedFile, MANIFEST, Manifest, SCOPE_CHAINS};
 use crate::partition::Partition;
-use crate::record::{Record, version_of};
+use crate::record::{Record, Standing, version_of};
 use crate::series::Newest;
-use crate::standing::Standing;
 use crate::store::Archive;
 
 /// How many backups may end while one command reads, and delete files that it has yet to read.

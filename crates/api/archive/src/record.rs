@@ -1,14 +1,13 @@
-//! A collection's records. Each has its last complete backup, and what has become of that.
+//! What the records of a collection and of the root hold. A collection's has its last complete backup, and what has become of that.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tideline_api::Ending;
+use tideline_model::Snapshot;
 
-use crate::manifest::MANIFEST;
-use crate::reader::Reader;
+use crate::encryption::Recipients;
 use crate::series::Newest;
-use crate::standing::Standing;
-use crate::store::Archive;
 
 pub const VERSION: u32 = 5;
 
@@ -21,6 +20,25 @@ pub(crate) struct Record<'a> {
     /// has given up leaves none.
     #[serde(borrow, deserialize_with = "Option::deserialize")]
     pub manifest: Option<&'a RawValue>,
+}
+
+/// What has become of a collection's backup.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Standing {
+    pub ending: Option<Ending>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<Owner>,
+}
+
+/// The site that has been promoted, or has taken over. It only makes others refuse, so it needs no signature.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    pub site: String,
+    pub promoted_at: String,
+    /// What the site had dropped by this position of its log were only outdated copies.
+    #[serde(default)]
+    pub after: Snapshot,
 }
 
 impl<'a> Record<'a> {
@@ -37,11 +55,25 @@ impl<'a> Record<'a> {
     pub fn new(manifest: Option<&'a RawValue>, standing: Standing) -> Self {
         Self { version: VERSION, standing, manifest }
     }
+}
 
-    /// Stores this as the record after `base`.
-    pub async fn append(&self, archive: &Archive, collection: &str, base: &Newest) -> Result<Newest> {
-        archive.append(collection, MANIFEST, base, serde_json::to_vec_pretty(self)?).await
-    }
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Root {
+    pub(crate) version: u32,
+    /// It is random. A copy of the archive has the same.
+    pub id: String,
+    /// Those that a backup of all collections has last named. Nothing signs them, so they count only if the log has them too.
+    pub(crate) recipients: Recipients,
+}
+
+/// The archive that a command has found to be the right one.
+#[derive(Clone)]
+pub(crate) struct Expected {
+    pub(crate) root: Root,
+    pub(crate) record: Newest,
+    /// Whether the root's recipients are those that this cluster has named.
+    pub(crate) is_vouched_for: bool,
 }
 
 pub(crate) fn version_of(json: &[u8]) -> Result<u32> {
@@ -56,22 +88,4 @@ pub(crate) fn require_version(json: &[u8]) -> Result<()> {
     let version = version_of(json)?;
     ensure!(version == VERSION, "it is of version {version}, which this program doesn't know");
     Ok(())
-}
-
-impl Reader {
-    /// Adds a record with the same backup and this standing. It fails with `Overtaken` unless the reader's is still the newest.
-    pub(crate) async fn succeed(&self, standing: Standing) -> Result<Self> {
-        let (manifest, name) = (Record::decode(&self.record)?.manifest, &self.seal().collection);
-        let record = Record::new(manifest, standing.clone()).append(&self.archive, name, &self.record).await;
-        Ok(self.clone().with_record(record.with_context(|| self.record_path())?, standing))
-    }
-
-    /// The same backup and standing, in a record from which all later ones descend.
-    pub(crate) async fn settled(&self) -> Result<Self> {
-        if self.record.is_settled() { Ok(self.clone()) } else { self.succeed(self.standing().await?).await }
-    }
-
-    pub(crate) fn record_path(&self) -> String {
-        self.path(&self.record.file_name(MANIFEST))
-    }
 }

@@ -14,8 +14,8 @@ use crate::batch::Batch;
 use crate::partition::Partition;
 use crate::plan::{Progress, plan, repeat};
 use crate::reader::Reader;
-use crate::restore::RestoreOptions;
 use crate::store::Archive;
+use crate::take::RestoreOptions;
 use crate::wire::LostShard;
 
 /// How often the replica may restart, and so lose its last writes, before the command gives up.

@@ -11,23 +11,13 @@ use tideline_client::Failover;
 use tideline_model::Digest;
 
 use crate::encryption::Recipients;
-use crate::record::{VERSION, require_version};
+use crate::record::{Expected, Root, VERSION, require_version};
 use crate::series::{Newest, Overtaken};
 use crate::store::{Archive, ROOT};
 
 pub(crate) const ARCHIVE: &str = ".archive";
 /// How many rivals may change the root during one command.
 const MOST_TRIES: usize = 8;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Root {
-    version: u32,
-    /// It is random. A copy of the archive has the same.
-    pub id: String,
-    /// Those that a backup of all collections has last named. Nothing signs them, so they count only if the log has them too.
-    recipients: Recipients,
-}
 
 /// Asks what the cluster knows of a location. The reply is a [`KnownArchives`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -48,15 +38,6 @@ pub struct KnownArchives {
     pub ids: Vec<(String, Option<String>)>,
     /// Whether a collection is closed into the location, as it may be since before archives had ids.
     pub has_closed: bool,
-}
-
-/// The archive that a command has found to be the right one.
-#[derive(Clone)]
-pub(crate) struct Expected {
-    root: Root,
-    record: Newest,
-    /// Whether the root's recipients are those that this cluster has named.
-    is_vouched_for: bool,
 }
 
 impl Root {

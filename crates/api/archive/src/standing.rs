@@ -4,7 +4,6 @@
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, bail};
-use serde::{Deserialize, Serialize};
 use tideline_api::Ending;
 use tideline_client::Failover;
 use tideline_model::{ErrorCode, Snapshot};
@@ -13,6 +12,7 @@ use crate::from_version_7;
 use crate::ownership::{Intent, Local, Record, Refusal, Site, State, Verdict, decide};
 use crate::plan::{ask, repeat, site_of};
 use crate::reader::Reader;
+use crate::record::{Owner, Standing};
 use crate::series::Overtaken;
 use crate::store::{Archive, ROOT};
 use crate::wire::{EndingRequest, StandingReply, StandingRequest};
@@ -22,25 +22,6 @@ const PROMOTED: &str = ".promoted";
 /// How often a command reads a record again, because another has added one meanwhile.
 pub(crate) const MOST_TRIES: usize = 8;
 pub(crate) const TAKE_OVER: &str = "run `tideline backup --take-over` if that cluster is gone for good";
-
-/// What has become of a collection's backup.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Standing {
-    pub ending: Option<Ending>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub owner: Option<Owner>,
-}
-
-/// The site that has been promoted, or has taken over. It only makes others refuse, so it needs no signature.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Owner {
-    pub site: String,
-    pub promoted_at: String,
-    /// What the site had dropped by this position of its log were only outdated copies.
-    #[serde(default)]
-    pub after: Snapshot,
-}
 
 impl Owner {
     pub fn new(site: &str, after: Snapshot) -> Self {

@@ -21,8 +21,7 @@ use crate::folder;
 use crate::manifest::MANIFEST;
 use crate::multipart;
 use crate::names::{FileKind, RENEWALS, add_uploads, kind_of, may_be_a_manifest, note_of};
-use crate::record::Record;
-use crate::root::Expected;
+use crate::record::{Expected, Record};
 use crate::s3::{self, Place, Prefix, Uploads};
 use crate::series::{Newest, Overtaken};
 

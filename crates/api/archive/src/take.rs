@@ -5,11 +5,27 @@ use anyhow::{Context, Result};
 use tideline_api::{BeginRestore, CollectionState, Ending};
 use tideline_client::{CollectionBody, Failover};
 
+use crate::fill::{Filled, fill};
 use crate::keys::{self, KeyCheck};
-use crate::plan::take_step;
+use crate::plan::{Progress, take_step};
 use crate::reader::{BadKeys, Reader};
-use crate::restore::{Filled, RestoreOptions, fill};
+use crate::trust::Trust;
 use crate::wire::Step;
+
+#[derive(Clone, Default)]
+pub struct RestoreOptions {
+    /// The default is the archive's.
+    pub shards: Option<u32>,
+    /// The default is that of a new collection.
+    pub replicas: Option<u32>,
+    /// Leaves out the archive's idempotency keys, so that a write which is sent again takes effect again.
+    pub without_idempotency_keys: bool,
+    /// Restores a collection whose last writes are elsewhere, or whose ending is damaged. Likewise for keys and grants that are
+    /// newer than the documents.
+    pub allows_outdated: bool,
+    pub trust: Trust,
+    pub progress: Progress,
+}
 
 pub(crate) struct Taking<'a> {
     pub nodes: &'a Failover,

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::iter::once;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Digest, Snapshot, Version};
 use tideline_signature::PublicKey;
 
@@ -16,8 +15,8 @@ use crate::collection::{Namesakes, PurgedIds};
 use crate::idempotency::{TICKS_IN_GENERATION, TICKS_KEPT};
 use crate::origin::is_among;
 use crate::{
-    Ancestor, ClusterState, Collection, Commit, IdHashes, IdempotencyHash, Origin, Outcome, Promotion,
-    SnapshotRange,
+    Ancestor, ClusterState, Collection, Commit, DroppedRestore, IdHashes, IdempotencyHash, Origin, Outcome,
+    Promotion, SnapshotRange,
 };
 
 /// A key outlasts this many restores within its day.
@@ -27,14 +26,6 @@ const PURGED_IDS: usize = 1 << 18;
 const PURGES: usize = 4096;
 /// So many archives can each have a repeat of their own.
 const REPEATS: usize = 16;
-
-/// What a restored collection had taken from its archive, before it was dropped.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct DroppedRestore {
-    pub origin: Arc<Origin>,
-    /// See [`ClusterState::holds_known_through`].
-    pub holds_through: Snapshot,
-}
 
 impl ClusterState {
     /// The snapshots that must be refused, because they may have shown writes which the collection lacks.

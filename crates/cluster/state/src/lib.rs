@@ -62,7 +62,6 @@ mod uid;
 mod version;
 mod written_bounds;
 
-pub use ancestors::DroppedRestore;
 pub use archives::KnownArchive;
 pub use cluster_state::{ClusterState, DroppedSeals, RepairPause};
 pub use collection::{Ancestor, Collection, CollectionSpec};
@@ -82,7 +81,7 @@ pub use life_records::{Backup, DatedHolds, Holds, Life, LifeStep, Promotion, Sta
 pub use model_sketch::ModelSketch;
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
 pub use node::{HAS_BEEN_REMOVED, Incarnation, NodeSpec, NodeState};
-pub use origin::{KeyEnd, KeyEnds, Origin, SnapshotRange, is_among};
+pub use origin::{DroppedRestore, KeyEnd, KeyEnds, Origin, SnapshotRange, is_among};
 pub use patterns::Gone;
 pub use planner::{
     Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, Workload, Workloads,

@@ -1,6 +1,7 @@
 //! What the cluster state records of the archive that a collection comes from.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tideline_model::{Digest, Snapshot, Value};
@@ -39,6 +40,14 @@ pub struct Origin {
     /// That of the model which its vectors came from. This needs version 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub model_sketch: Option<crate::ModelSketch>,
+}
+
+/// What a restored collection had taken from its archive, before it was dropped.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DroppedRestore {
+    pub origin: Arc<Origin>,
+    /// See [`crate::ClusterState::holds_known_through`].
+    pub holds_through: Snapshot,
 }
 
 pub type KeyEnds = BTreeMap<PublicKey, KeyEnd>;

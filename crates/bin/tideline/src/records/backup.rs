@@ -118,7 +118,7 @@ impl Pass<'_> {
         let (mut recorded, mut saved) = (Ok(()), Ok(()));
         if !has_store_failed {
             recorded = self.record_endings(endings, &all).await;
-            let outcome = save_access(&mut access, failed.is_empty(), &mut signer).await;
+            let outcome = save_access(&mut access, failed.is_empty() && recorded.is_ok(), &mut signer).await;
             saved = outcome.map(|is_of_another| self.print_access(signer, is_of_another));
         }
         ensure!(failed.is_empty(), "not backed up: {}", failed.join(", "));
