@@ -125,7 +125,7 @@ fn record_in(folder: &Path) -> (std::path::PathBuf, serde_json::Value) {
     let files = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let is_claim = |file: &Path| file.extension().is_some_and(|it| it.len() > 16);
     let path = files
-        .filter(|it| !is_claim(it))
+        .filter(|it| it.is_file() && !is_claim(it))
         .filter(|it| it.to_string_lossy().contains("/manifest.json"))
         .max()
         .unwrap();
