@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from known_issues import KNOWN_ISSUE, promise
 from test_archives import Case
 from test_s3 import bucket, puts_bodies, refusal, store  # noqa: F401
 
@@ -115,3 +116,11 @@ def test_notes_stay_until_a_backup_may_delete_them(flawed):
     assert [key for key in flawed.bucket.keys() if key.endswith(".upload")]
     flawed.backup().check_returncode()
     assert not [key for key in flawed.bucket.keys() if key.endswith(".upload")]
+
+
+@KNOWN_ISSUE
+def test_no_notes_pile_up_where_nothing_may_be_deleted(flawed):
+    for name in "bc":
+        flawed.case.write(name)
+        flawed.backup(refuses=deletes).check_returncode()
+    promise(not [key for key in flawed.bucket.keys() if key.endswith(".upload")])
