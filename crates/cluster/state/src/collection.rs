@@ -8,7 +8,6 @@ use tideline_model::scope_chain::{MaskKey, ScopeChains};
 use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Schema, ShardId, Snapshot, Value};
 
 use crate::origin::{KeyEnds, Origin, SnapshotRange};
-use crate::take_backs::TakeBacks;
 use crate::{ChainLink, Life, ShardRef, ShardState, Splits};
 
 /// What a client asks for when it creates a collection.
@@ -183,6 +182,20 @@ pub struct Ancestor {
     pub(crate) through: Snapshot,
     /// Its idempotency keys are needed until this tick.
     pub(crate) keys_end_at_tick: u64,
+}
+
+/// The positions of a collection's [`crate::TakeBack`]s.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct TakeBacks {
+    pub scope_purges: Arc<BTreeMap<Value, Snapshot>>,
+    pub last_scope_purge: Snapshot,
+    pub last_affirmation: Snapshot,
+}
+
+impl TakeBacks {
+    pub(crate) fn are_none(&self) -> bool {
+        self.last_scope_purge.max(self.last_affirmation) == Snapshot(0)
+    }
 }
 
 /// A purge, or a part of one.

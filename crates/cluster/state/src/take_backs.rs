@@ -2,28 +2,12 @@
 //! can't name the ids that are yet to come, and a load that finds its protections in place. A revocation takes back
 //! the writes of its key or grant. It all needs version 8.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Value};
 
 use crate::recent_ids::RecentIds;
 use crate::{ClusterState, Collection, Commit, Concern, Credential, IdHashes, Outcome, Refusal, TakeBack};
-
-/// The positions of a collection's [`TakeBack`]s.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct TakeBacks {
-    scope_purges: Arc<BTreeMap<Value, Snapshot>>,
-    last_scope_purge: Snapshot,
-    last_affirmation: Snapshot,
-}
-
-impl TakeBacks {
-    pub(crate) fn are_none(&self) -> bool {
-        self.last_scope_purge.max(self.last_affirmation) == Snapshot(0)
-    }
-}
 
 impl Collection {
     /// The position at which the last purge of this scope began.
