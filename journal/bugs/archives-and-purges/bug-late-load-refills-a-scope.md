@@ -8,6 +8,6 @@
 
 **Fix.** The log records it before the listing. A dated upsert into the scope is refused, and a commit whose check came before the record is checked again.
 
-**Test.** `test_a_change_that_comes_late_or_twice_undoes_no_other`, and `the_purge_of_a_scope_overtakes_a_guard_and_another_purge`.
+**Test.** `test_a_change_that_comes_late_or_twice_undoes_no_other`, and `the_purge_of_a_scope_overtakes_a_guard_and_another_purge`. The recorded check called this refusal late without a cause. Its copy also accepts a later purge of the write's scope, or a later replacing load of one of its ids, even if that wrote nothing.
 
 **Cost.** One entry of the log for each such purge, and the scope's name in the cluster state.
