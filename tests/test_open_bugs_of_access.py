@@ -1,9 +1,12 @@
 """Leaks that are still open."""
 
 import subprocess
+from base64 import b64decode
 from datetime import UTC, datetime, timedelta
+from hashlib import sha256
 
 import pytest
+from blake3 import blake3
 from cryptography import x509
 
 import tideline
@@ -40,6 +43,24 @@ def test_a_confined_key_cannot_tell_a_hidden_id_from_a_free_one(cluster):
     free, hidden = (send(cluster, key, route, body).status_code for body in bodies)
     assert free == 200
     promise(hidden == free)
+
+
+@KNOWN_ISSUE
+def test_an_archive_confirms_no_guess_at_a_purged_document_of_a_scope(cluster):
+    case = Case(cluster, cluster_by="matter", attributes={"matter": "keyword"})
+    case.ok(
+        "POST", "/write", {"upsert": [{"id": "a", "text": "settle at 5", "attributes": {"matter": "m1"}}]}
+    )
+    case.purge("a")
+    case.backup()
+    archived = b"".join(plain_bytes(it.read_bytes()) for it in case.runs())
+    content = archived.partition(b"\5\1a")[2][:32]
+    chains = b64decode(next(case.folder.glob("scope-chains-*")).read_bytes())
+    secret = chains.partition(b"secret\xc4\x20")[2][:32]
+    assert content and secret
+    salts = blake3(b"f" + H("upsert", "a", content), key=secret).digest(48)
+    fields = [salts[:16] + b"settle at 5", salts[16:32] + bytes(4), salts[32:] + b"km1"]
+    promise(sha256(b"".join(sha256(it).digest() for it in fields)).digest() not in archived)
 
 
 @KNOWN_ISSUE

@@ -14,4 +14,4 @@ So a program can still hold a scope with another kind of slip, such as two swapp
 
 **Tests.** `tests/test_mistyped_holds.py`.
 
-**Cost.** A hold on a scope that never had a document takes one search, and so needs the shards.
+**Cost.** A hold on a scope that never had a document takes one search. At first the hold failed with that search, as when a purge cut it off, which an older test showed. Now it is placed unchecked if the search fails.

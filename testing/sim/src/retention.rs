@@ -314,16 +314,17 @@ impl RetentionClient {
 
     fn check_page(&self, after: Snapshot, page: &HistoryPage) -> Result<(), String> {
         let within = self.writes.iter().filter(|(number, _)| after < *number && *number <= page.through);
-        let expected = within.map(|(number, write)| (*number, self.as_stored(write)));
+        let expected = within.map(|(number, write)| (*number, self.as_stored(*number, write)));
         expected
             .eq(page.writes.iter().cloned())
             .then_some(())
             .ok_or_else(|| format!("the history after {after} is not {page:?}"))
     }
 
-    fn as_stored(&self, write: &Write) -> Write {
+    fn as_stored(&self, number: Snapshot, write: &Write) -> Write {
+        let tracing = tideline_model::Tracing { keys: None, keeps_kin: true };
         let stored = |change: &Change| match self.is_purged(change.id()) {
-            true => change.clone().erased(None),
+            true => tracing.erase(change.clone(), number, None),
             false => change.clone(),
         };
         Write::new(write.changes.iter().map(stored).collect())

@@ -1,6 +1,7 @@
 //! Legal holds, and the check that a purge erases nothing from a scope that one covers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tideline_model::scope_chain::ScopeId;
 use tideline_model::{
@@ -18,6 +19,7 @@ use crate::preconditions::require_few_ids;
 const MAX_SCOPE_BYTES: usize = 1024;
 /// How many spellings of a scope are compared with a hold's.
 const SPELLINGS: u32 = 100;
+const SPELLING_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Node {
     /// Places a hold on the whole collection.
@@ -78,7 +80,9 @@ impl Node {
             facets: [(attribute.clone(), Facet::Top(SPELLINGS))].into(),
             ..Search::top(1, Ranking::Listing)
         };
-        let answer = self.searcher.search(&collection.name, search, Options::default()).await?;
+        // A hold is urgent, so neither a lost shard nor a purge that cuts the search off may keep it out.
+        let options = Options { timeout: SPELLING_TIMEOUT, ..Options::default() };
+        let Ok(answer) = self.searcher.search(&collection.name, search, options).await else { return Ok(()) };
         let spellings =
             Vec::from_iter(answer.details.facets.into_values().flatten().map(|bucket| bucket.value));
         match spellings.first() {

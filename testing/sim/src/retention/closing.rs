@@ -68,7 +68,7 @@ impl RetentionClient {
         let run = |writes: &[(Snapshot, Write)]| {
             let chain = self.chain_at(writes[writes.len() - 1].0);
             Request::Restore(
-                writes.iter().map(|(number, write)| (*number, self.as_stored(write))).collect(),
+                writes.iter().map(|(number, write)| (*number, self.as_stored(*number, write))).collect(),
                 chain,
             )
         };
