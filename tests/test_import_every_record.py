@@ -2,6 +2,7 @@
 
 import pytest
 
+from known_issues import KNOWN_ISSUE, promise
 from test_import_again import SECOND, messages
 from test_import_loses_nothing import ENVELOPE, HEADERS, attached, multipart
 from test_import_ordinary_files import importer, jsonl, save  # noqa: F401
@@ -98,17 +99,15 @@ def test_a_person_is_reduced_to_an_address_in_any_usual_form(into, heading):
     "file, start",
     [
         ("in.eml", b""),
-        pytest.param(
-            "in.mbox",
-            ENVELOPE,
-            marks=pytest.mark.xfail(strict=True, reason="two messages have the same bytes"),
-        ),
+        pytest.param("in.mbox", ENVELOPE, marks=KNOWN_ISSUE),
     ],
     ids=["alone", "in a mailbox"],
 )
 def test_mail_that_is_pasted_with_its_envelope_stays_in_its_message(into, file, start):
-    [whole] = into.read(file, start + HEADERS + b"\nSee this.\n\n" + ENVELOPE + SECOND).values()
-    assert "See this" in whole["text"] and "Privileged" in whole["text"]
+    found = into.read(file, start + HEADERS + b"\nSee this.\n\n" + ENVELOPE + SECOND).values()
+    texts = [it["text"] for it in sorted(found, key=lambda it: it["source"])]
+    assert "See this" in texts[0] and "Privileged" in texts[-1]
+    promise(len(texts) == 1, "these are also the bytes of two messages")
 
 
 @pytest.mark.parametrize("start", [b"\x01\x01\x01\x01\n", b"Saved by Ann\n", b"\n", b"X-Saved: yes\n"])

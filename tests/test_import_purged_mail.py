@@ -9,6 +9,7 @@ import httpx
 import pytest
 
 import tideline
+from known_issues import KNOWN_ISSUE, promise
 from support import PROGRAM, TIMEOUT_S, Cluster, Proxy, eventually
 from test_import_again import new_key
 from test_import_changed_mailboxes import ASIDE
@@ -205,12 +206,13 @@ def test_a_purge_is_not_forgotten(cluster, event):
     assert [count(cases, it) for it in ["secret", "fresh"]] == [0, 2 * len(FORMS)]
 
 
-@pytest.mark.xfail(strict=True, reason="its purge has left nothing but a hash of its old bytes")
+@KNOWN_ISSUE
 def test_a_purged_message_without_a_message_id_stays_out_in_other_bytes_from_another_file(cluster):
     into, content = Importer(cluster), "From: a@x.com\nSubject: Advice\n\nThe secret\n"
     into.read("lay.eml", content)
     purge(cluster, cluster.client().collection(into.name))
-    assert not into.read("ken.eml", f"Received: by host\n{content}", ASIDE)
+    found = into.read("ken.eml", f"Received: by host\n{content}", ASIDE)
+    promise(not found, "its purge has left nothing but a hash of its old bytes")
 
 
 @pytest.mark.parametrize("limit", [{"scopes": ["ken"]}, {"filter": {"eq": {"custodian": "ken"}}}], ids=str)

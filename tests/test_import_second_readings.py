@@ -1,9 +1,12 @@
 """A cell or a part that has a second reading is read rightly, marked or refused."""
 
+import json
+
 import pytest
 
-from support import ROOT
-from test_import_ordinary_files import importer  # noqa: F401
+from known_issues import KNOWN_ISSUE, promise
+from support import ROOT, TIMEOUT_S
+from test_import_ordinary_files import importer, save  # noqa: F401
 from test_load_files import documents, kinds
 
 HEAD = "Control Number,Text,"
@@ -40,6 +43,27 @@ def test_an_exported_keyword_with_a_semicolon_stays_one_in_a_new_collection(impo
     cluster.run("export", source.name, "--all-attributes", "-o", file)
     assert importer.read(file, None, "--cells=exported") == documents(cluster, source.name)
     assert kinds(cluster, importer.name) == attributes
+
+
+@KNOWN_ISSUE
+def test_an_exported_keyword_with_a_bare_semicolon_stays_one_in_a_new_collection(importer, cluster):  # noqa: F811
+    source = cluster.client().create_collection(f"{importer.name}-source", attributes={"note": "keyword"})
+    source.write([{"id": "a", "text": "x", "note": "a;b"}])
+    cluster.run("export", source.name, "--all-attributes", "-o", "out.csv")
+    note = importer.read("out.csv", None, "--cells=exported")["a"]["note"]
+    assert note in ["a;b", ["a", "b"]]
+    promise(note == "a;b", note)
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("connector", ["w5", "within 5"])
+def test_a_misspelt_connector_in_a_term_list_is_no_silent_phrase(importer, cluster, connector):  # noqa: F811
+    importer.read("in.csv", f"{HEAD}Title\nA-1,The price that we were fixing,x\n")
+    assert found(importer, "price W/5 fixing")
+    terms = save("terms.txt", f"price {connector} fixing\n")
+    child = cluster.spawn("terms", importer.name, terms, "--syntax=dtsearch", "--json")
+    report, said = child.communicate(timeout=TIMEOUT_S)
+    promise("w/5" in said.lower() if child.returncode else json.loads(report)["terms"][0]["hits"], report)
 
 
 @pytest.mark.parametrize("end", ["\r\n", "\r"])

@@ -108,13 +108,15 @@ def test_a_receipt_holds_the_vector_and_needs_no_model(node, endpoint):
     assert "vector" in answer.receipt["request"] and "sentence" not in answer.receipt["request"]
     Path("receipt.json").write_text(json.dumps(answer.receipt))
     endpoint.requests.clear()
+    endpoint.probes.clear()
     assert node.client().rerun(answer.receipt).hits == answer.hits
     node.run("backup", "mail", "--archive=archive")
     Path("signers.json").write_text(node.run("signers"))
     node.run("verify", "receipt.json", "--archive=archive", "--signers=signers.json")
     node.client().drop_collection("mail")
     node.run("restore", "mail", "--archive=archive")
-    assert endpoint.requests == [] and node.client().collection("mail").describe()["model"] == "words"
+    assert endpoint.requests == endpoint.probes == []
+    assert node.client().collection("mail").describe()["model"] == "words"
 
 
 def test_a_broken_endpoint_is_named_and_gives_no_answer(node, endpoint):
@@ -163,15 +165,19 @@ def test_the_configuration_file_gives_a_key_prefixes_and_a_timeout(tmp_path, end
         node.wait_until_ready()
         mail = node.client().create_collection("mail", model="words")
         mail.upload([{"id": "a", "text": "café  lait"}], embed=True)
+        earlier = len(endpoint.probes)
         mail.search(sentence="coffee")
+        assert len(endpoint.probes) == earlier + 1
         sent = [text for request in endpoint.requests for text in request["input"]]
         assert sent[-3:] == ["café", "lait", "query: coffe"]
-        assert endpoint.requests[-1]["authorization"] == "Bearer secret"
+        assert {it["authorization"] for it in endpoint.requests + endpoint.probes} == {"Bearer secret"}
 
         endpoint.refusal = lambda _: (401, {}, f"the key secret is not valid at {endpoint.url}")
-        with pytest.raises(tideline.Conflict, match="401 Unauthorized: the key ... is not valid at ...$"):
-            mail.search(sentence="coffee")
-        endpoint.refusal = lambda _: None
+        for refusal in [endpoint.refusal_of_probes, endpoint.refusal]:
+            endpoint.refusal_of_probes = refusal
+            with pytest.raises(tideline.Conflict, match="401 Unauthorized: the key ... is not valid at ...$"):
+                mail.search(sentence="coffee")
+        endpoint.refusal = endpoint.refusal_of_probes = lambda _: None
 
         release = threading.Event()
         endpoint.spoil = lambda data: release.wait() and None
