@@ -232,6 +232,20 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [One Python client, blocking and asynchronous](python-from-many-tasks.md): coroutines that are stepped once, and faster loads.
 - [Excerpts, chosen attributes and packed vectors](smaller-hits.md): what users waited for, through each interface.
 
+## The rules of 0.10.0
+
+- [A backup is taken whole, by one path](a-backup-is-taken-whole.md)
+- [A collection knows its model by one sentence](a-changed-model.md)
+- [A pattern at a snapshot](a-pattern-at-a-snapshot.md)
+- [A request keeps its date](a-request-keeps-its-date.md)
+- [A room and a turn](a-room-and-a-turn.md)
+- [One budget for all backlogs](one-budget-for-backlogs.md)
+- [One judge of what may leave](one-judge.md)
+- [A salvage goes by the uid and the hash chain](salvage-by-uid-and-chain.md)
+- [The load keeps purged mail out](the-load-keeps-purged-mail-out.md)
+- [One function decides whose a backup is](whose-backup-it-is.md)
+- [An archive has an id, and only write-once records](write-once-records.md)
+
 ## Finding bugs
 
 - [Bugs found](bugs-found.md): the early ones, and what found each.

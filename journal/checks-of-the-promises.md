@@ -30,7 +30,7 @@ The checker is in `d768c67d`, and `28f68259` takes it out again, since it has no
 
 [The manual](../docs/reference/promises.md) lists the promises, and [the fixed list](the-fixed-list-of-promises.md) numbers those up to 0.7.0. The records have evidence for
 P1 to P6, P8 to P13, P15 to P17, P19 to P23, P28, P30 to P38, P43, P46, P48, P50 to P57, P62, P72 to P80, P86, P87, P102, P103 and P105 to P110.
-For the others this check has only the outside scripts below, or nothing. It doesn't clear any [known issue](../docs/known-issues.md). These are new in 0.9.0, and all held:
+For the others this check has only the outside scripts below, or nothing. It doesn't clear any [known issue](../README.md#known-issues). These are new in 0.9.0, and all held:
 
 | promise | evidence |
 |---|---|

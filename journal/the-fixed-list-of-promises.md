@@ -10,7 +10,7 @@ The verdicts are those of [the check of 0.7.0](checks-of-the-promises.md#the-che
   and keys, and faults overlapped. All were on one machine. The checker shares no code with the project, and is not in this repository.
 - **Held** means that the record has evidence, and no breach that is still open.
 - **Tests only** means that the record has no evidence. The project's own tests check it, without faults or load beyond their own.
-- **Broken** means that a run broke the promise, or that a [known issue](../docs/known-issues.md) or
+- **Broken** means that a run broke the promise, or that a [known issue](../README.md#known-issues) or
   [a known gap](../docs/explanation/safety/voters.md#what-is-not-promised) does. A cluster that serves
   an earlier state, or an empty one, also breaks whatever rests on the later writes, such as P9, P15, P30, P56 and P65. It is marked only where it begins.
 

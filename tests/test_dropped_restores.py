@@ -9,9 +9,7 @@ from support import Cluster
 from test_archives import Case
 from test_disclose import assert_verdict
 
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-)
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see README.md")
 
 
 @pytest.fixture

@@ -176,9 +176,7 @@ def test_an_archive_from_before_the_lost_stretch_takes_backups_after_a_force(own
     assert "afterwards" in case.archived_text()
 
 
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-)
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see README.md")
 
 
 @pytest.mark.parametrize("purged", ["D00001", pytest.param("in-both", marks=KNOWN_ISSUE)])

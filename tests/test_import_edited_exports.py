@@ -66,9 +66,7 @@ def test_a_csv_with_guards_only_at_the_start_of_its_cells_keeps_its_apostrophes(
     assert into.read(file) == Importer(into.cluster).read("alone.csv", None, "--cells=exported") == whole
 
 
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-)
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see README.md")
 
 
 def test_the_consoles_load_file_is_not_tidied(visit, into):  # noqa: F811

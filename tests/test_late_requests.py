@@ -18,9 +18,7 @@ import tideline
 from support import TIMEOUT_S, Cluster, Proxy, eventually
 from tideline._io import BlockingIo
 
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-)
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see README.md")
 NAMES = "held", "dropped", "written", "split", "purged"
 REQUESTS = {
     "release": lambda client: client.collection("held").release_hold("trial"),

@@ -10,9 +10,7 @@ from test_sign_on import send
 from test_small_requests import MAIL, key_with, make_mail, must
 from test_strangers_and_audit import Node
 
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md"
-)
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see README.md")
 UNMARKED = {"not": {"eq": {"to": "counsel"}}}
 
 

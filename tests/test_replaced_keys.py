@@ -154,7 +154,7 @@ def leave_a_voter_alone_that_missed_a_replacement(cluster):
     cluster.start(2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see README.md")
 def test_a_replaced_key_gets_no_status_from_a_voter_that_was_down_and_reaches_no_other(tmp_path):
     with Cluster(tmp_path / "cluster", nodes=4) as cluster:
         leave_a_voter_alone_that_missed_a_replacement(cluster)
@@ -283,7 +283,7 @@ def test_a_key_that_is_replaced_before_the_log_has_any_hash_stays_replaced(relea
         assert [settled_status(cluster, cluster.key, index) for index in range(3)] == [401] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see README.md")
 def test_a_hash_that_is_changed_on_one_node_in_an_upgrade_from_0_8_replaces_the_key(release_0_8, tmp_path):
     with Cluster(tmp_path / "cluster", program=release_0_8) as cluster:
         stop_and_upgrade(cluster)

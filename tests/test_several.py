@@ -225,6 +225,6 @@ def test_the_console_searches_all_matters_and_reruns_their_receipts(visit, clust
     expect(page.locator("#found td:nth-child(2)")).to_have_text([hit.id for hit in hits])
     receipts = downloaded(page, "#found-receipts", ".jsonl")
     page.locator("#found a").last.click()
-    expect(page.locator("#count")).to_have_text("30 documents match")
+    expect(page.locator("#count")).to_have_text("1 document matches")
     page.set_input_files("#rerun", receipts)
     expect(page.locator("#found-basis")).to_contain_text("All 2 receipts hold")

@@ -218,6 +218,13 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A recovering voter refused on another's alarm, and didn't record it](log-and-replicas/bug-recovering-voter-marks-no-alarm.md)
 - [A lone voter without marks took its own call for another node's](log-and-replicas/bug-lone-voter-heeds-its-own-call.md)
 - [A salvage prefers a history with a gap](log-and-replicas/bug-salvage-prefers-a-history-with-a-gap.md)
+- [A force reported success, and no leader came](log-and-replicas/bug-force-without-a-candidate.md)
+- [A link that lost only large packets was never gone round](log-and-replicas/bug-link-loses-large-packets.md)
+- [A shard stayed lost after a force, because a child of its split had no writes](log-and-replicas/bug-lost-split-with-an-empty-child.md)
+- [After a drop, a pattern had two answers at one snapshot](log-and-replicas/bug-pattern-after-a-drop.md)
+- [A salvage left out documents after a cancelled split](log-and-replicas/bug-salvage-after-a-cancelled-split.md)
+- [After two forces a salvage gave an older version, or none](log-and-replicas/bug-salvage-after-two-forces.md)
+- [A search that raced a drop blamed dead replicas](log-and-replicas/bug-search-that-races-a-drop.md)
 
 ## Import and export
 
@@ -423,6 +430,48 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [Sorting a page's hits made a ranking skip matches](import-and-export/bug-sorted-page-moves-the-cursor.md)
 - [A `!=` on a boolean hid a later mark from an export](import-and-export/bug-unequal-hides-a-later-mark.md)
 - [“Withhold them” let another document move up into the export](import-and-export/bug-withholding-lets-the-next-move-up.md)
+- [An address or a placeholder became a thread](import-and-export/bug-address-becomes-a-thread.md)
+- [Another column's zone moved the dates](import-and-export/bug-another-column-gives-the-zone.md)
+- [An arrow key saved "yes" on the way to "no"](import-and-export/bug-arrow-saves-a-choice-on-its-way.md)
+- [Vectors of a changed model were mixed with the old ones](import-and-export/bug-changed-model-is-mixed-in.md)
+- [The console's smaller dead ends](import-and-export/bug-consoles-small-dead-ends.md)
+- [`--conversation` missed replies](import-and-export/bug-conversation-misses-replies.md)
+- [A mailbox that was converted again came in twice](import-and-export/bug-converted-mailbox-comes-in-twice.md)
+- [`disclose` kept quiet about a package that would not verify](import-and-export/bug-disclose-drops-its-verdict.md)
+- [A marked message that was replaced or moved freed its attachments](import-and-export/bug-ended-version-frees-its-family.md)
+- [An exported keyword was split in a new collection](import-and-export/bug-exported-keyword-is-split.md)
+- [Families were sought in the wrong attribute](import-and-export/bug-families-in-another-attribute.md)
+- [A key's filter hid the relative that should have stopped an export](import-and-export/bug-filter-hides-the-marked-relative.md)
+- [Purged mail returned once it was flagged](import-and-export/bug-flags-within-a-stem.md)
+- [A hit of All matters opened another document](import-and-export/bug-hit-of-all-matters-opens-another.md)
+- [The hour that comes twice was guessed](import-and-export/bug-hour-that-comes-twice.md)
+- [A later volume's list became one keyword](import-and-export/bug-later-volumes-list.md)
+- [A load file changed carriage returns unasked](import-and-export/bug-load-file-changes-carriage-returns.md)
+- [An import of mail failed half way through an upgrade](import-and-export/bug-mail-import-in-a-mixed-cluster.md)
+- [Another `--from-lines` brought purged words back](import-and-export/bug-mail-is-cut-up-in-another-way.md)
+- [Words in forms and in other markup were lost unmarked](import-and-export/bug-markup-loses-words.md)
+- [`--move` copied mail without its marks](import-and-export/bug-moved-mail-is-copied.md)
+- [Any negation passed for the decision to let a family go](import-and-export/bug-negation-passes-for-a-waiver.md)
+- [New mail in an old collection lost its links](import-and-export/bug-new-mail-loses-its-links.md)
+- [An upgraded firm could not search its old and new matters together](import-and-export/bug-old-and-new-token-rules.md)
+- [A running import undid a purge](import-and-export/bug-purge-during-an-import.md)
+- [A purged message freed its attachments](import-and-export/bug-purge-frees-its-family.md)
+- [A key or a person with scopes imported purged mail](import-and-export/bug-purged-mail-and-keys-with-scopes.md)
+- [A search ran with two thirds of its sentence](import-and-export/bug-query-is-cut-by-a-flaky-model.md)
+- [Receipts lay beside an export, or went where they did harm](import-and-export/bug-receipts-lie-beside-an-export.md)
+- [Tracked changes and footnotes glued words together](import-and-export/bug-redlines-glue-words.md)
+- [Importing mail again undid a redaction, and kept garbled texts](import-and-export/bug-replacing-mail-undoes-a-redaction.md)
+- [A resumed import skipped the mail that a flag had let in](import-and-export/bug-resume-skips-mail-that-a-flag-lets-in.md)
+- [What a salvage wrote could not be imported](import-and-export/bug-salvage-cannot-be-imported.md)
+- [A slip sheet or a move let purged mail back in](import-and-export/bug-slip-sheet-or-move-frees-purged-mail.md)
+- [On imported mail the console saved tags among the thread's links](import-and-export/bug-tags-go-into-thread-links.md)
+- [Tags on several lines became one tag](import-and-export/bug-tags-on-several-lines.md)
+- ["Try again" undid a later mark](import-and-export/bug-try-again-undoes-a-later-mark.md)
+- [A load file with two senders in a cell closed its collection to mail](import-and-export/bug-two-senders-stop-mail.md)
+- [`Last Updated Date` lost its time](import-and-export/bug-updated-date-loses-its-time.md)
+- [An upload went on in a new collection of the same name](import-and-export/bug-upload-goes-on-in-a-namesake.md)
+- [UTF-8 under an older label was garbled unmarked](import-and-export/bug-utf-8-under-an-older-label.md)
+- [One vector of NaN stopped an import for good](import-and-export/bug-vector-of-nulls-stops-an-import.md)
 
 ## Archives, receipts and purges
 
@@ -552,6 +601,56 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A copy that didn't fit in memory kept a purge from ending](archives-and-purges/bug-unfitting-copy-holds-up-a-purge.md)
 - [Notes of uploads pile up where nothing may be deleted](archives-and-purges/bug-upload-notes-pile-up.md)
 - [The test of a purge looked for the content before every disk had it](archives-and-purges/bug-purge-test-raced-the-third-disk.md)
+- [A new attribute spoiled the receipts of a search of several matters](archives-and-purges/bug-added-attribute-spoils-a-receipt.md)
+- [A backup advised deleting another matter's manifest](archives-and-purges/bug-advice-deletes-a-namesake.md)
+- [After a force, a backup overwrote what the log had lost](archives-and-purges/bug-backup-after-a-force-ends-a-matter.md)
+- [A backup on another machine deleted a closed matter](archives-and-purges/bug-backup-deletes-a-closed-matter.md)
+- [`check-archive` passed damaged keys and grants](archives-and-purges/bug-check-passes-damaged-keys.md)
+- [A closing between two pages lost hits of a ranking](archives-and-purges/bug-closing-between-pages.md)
+- [A follower never took a closing by a new signing key](archives-and-purges/bug-closing-by-a-new-key-is-never-followed.md)
+- [A closing forgot an acknowledged split](archives-and-purges/bug-closing-forgets-a-split.md)
+- [Closing a matter ended the warnings of an undone purge](archives-and-purges/bug-closing-silences-an-undone-purge.md)
+- [A closing trusted files that were never synced](archives-and-purges/bug-closing-trusts-unsynced-files.md)
+- [A matter that had once been large closed, and could not be opened](archives-and-purges/bug-culled-matter-cannot-be-opened.md)
+- [A restore by name took a damaged ending for none](archives-and-purges/bug-damaged-ending-loses-a-hold.md)
+- [Documents went to a remote store without TLS](archives-and-purges/bug-documents-go-to-a-plain-store.md)
+- [A drill took the archive from the first site](archives-and-purges/bug-drill-takes-the-archive.md)
+- [A restored cluster recorded its drop only in the archive that it came from](archives-and-purges/bug-drop-misses-another-archive.md)
+- [A drop left a purged document in the archive for good](archives-and-purges/bug-drop-strands-a-purge.md)
+- [An archive without a collection forgot its recipients](archives-and-purges/bug-empty-archive-forgets-its-recipients.md)
+- [The first site overwrote a promotion in a network folder](archives-and-purges/bug-first-site-overwrites-a-promotion.md)
+- [A follower forgot the key of a load that wrote nothing](archives-and-purges/bug-follower-forgets-a-loads-key.md)
+- [No archive verified a follower's receipt](archives-and-purges/bug-followers-receipt-cannot-be-verified.md)
+- [Going back to the first site left out its closed matters](archives-and-purges/bug-going-back-loses-closed-matters.md)
+- [A hold on a mistyped scope was confirmed, and protected nothing](archives-and-purges/bug-hold-on-a-mistyped-scope.md)
+- [After an opening, purges missed the quarantine, and a salvage gave purged text](archives-and-purges/bug-kept-data-after-an-opening.md)
+- [A late load refilled a purged matter](archives-and-purges/bug-late-load-refills-a-scope.md)
+- [A late put of the manifest ruined a closed matter](archives-and-purges/bug-late-manifest-ruins-a-closed-matter.md)
+- [A lifecycle rule could expire a closed matter](archives-and-purges/bug-lifecycle-rule-expires-the-only-copy.md)
+- [A restore by name hid that the last writes were elsewhere](archives-and-purges/bug-named-restore-hides-the-last-writes.md)
+- [A node without its mount closed a matter onto its own disk](archives-and-purges/bug-node-closes-onto-its-own-disk.md)
+- [A matter that was opened at another cluster applied a resent write again](archives-and-purges/bug-opening-forgets-idempotency-keys.md)
+- [A restore changed a pattern's answer at an old snapshot](archives-and-purges/bug-pattern-after-a-restore.md)
+- [A paused node closed a matter after its opening](archives-and-purges/bug-paused-node-closes-again.md)
+- [A promoted site recorded a held matter as dropped](archives-and-purges/bug-promoted-site-records-a-false-drop.md)
+- [A promotion left an attribute out of the scopes' hash chains](archives-and-purges/bug-promotion-leaves-an-attribute-out.md)
+- [A purge missed an unfinished copy in the quarantine](archives-and-purges/bug-purge-misses-an-unfinished-copy.md)
+- [A closing read back from the page cache](archives-and-purges/bug-read-back-from-the-page-cache.md)
+- [After a restore, a receipt that listed a later matter was refused](archives-and-purges/bug-receipt-with-a-later-matter.md)
+- [One 403 let a revoked key through a promotion](archives-and-purges/bug-refused-read-counts-as-absence.md)
+- [A removed node kept its quarantined files](archives-and-purges/bug-removed-node-keeps-its-quarantine.md)
+- [A follower was dropped and made again when its first site opened it](archives-and-purges/bug-reopened-follower-is-dropped.md)
+- [A drop that a gateway repeated destroyed the next collection](archives-and-purges/bug-repeated-drop.md)
+- [A repeated promotion skipped what the first try had left](archives-and-purges/bug-repeated-promotion-skips-a-matter.md)
+- [A drop and a restore doubled the kept idempotency keys](archives-and-purges/bug-restore-doubles-the-keys.md)
+- [A restore narrowed a hold that was widened while its matter was closed](archives-and-purges/bug-restore-narrows-a-hold.md)
+- [A restored cluster recorded no hold or drop of a closed matter](archives-and-purges/bug-restored-cluster-records-no-ending.md)
+- [A rotation kept a drop from the second site](archives-and-purges/bug-rotation-keeps-a-drop-from-a-follower.md)
+- [A second site searched several matters at an older snapshot than each alone](archives-and-purges/bug-second-site-goes-back-for-several.md)
+- [A slash after the archive silenced a lost matter, and a drop](archives-and-purges/bug-slash-silences-a-lost-matter.md)
+- [A timer backed up in plain when its mount went](archives-and-purges/bug-timer-backs-up-in-plain.md)
+- [An unreadable folder was left out in silence](archives-and-purges/bug-unreadable-folder-is-left-out.md)
+- [Each backup warned about notes that it could not delete](archives-and-purges/bug-warning-about-notes.md)
 
 ## Access and connections
 
@@ -629,6 +728,24 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [An added node revived a replaced root key](access/bug-added-node-revives-a-replaced-key.md)
 - [Without `cluster_by`, a receipt confirmed a guess at a hidden write](access/bug-receipt-confirms-a-hidden-write.md)
 - [A removed node's certificate gets a vote while there is no leader](access/bug-removed-node-gets-a-vote.md)
+- [A promotion or a restore gave revoked grants back](access/bug-copy-gives-a-revoked-grant-back.md)
+- [A new cluster's backup overwrote the archive's keys and grants](access/bug-empty-cluster-overwrites-archived-keys.md)
+- [An admin who was also a reader backed up no drop and no hold](access/bug-first-grant-taken-for-all.md)
+- [A forked process hung on the lock of the position](access/bug-fork-hangs-on-the-position.md)
+- [With a full audit disk, the root key could revoke a key but not a grant](access/bug-full-audit-disk-keeps-a-grant.md)
+- [Clients retried a gateway's refusal for two minutes](access/bug-gateway-refusal-is-retried.md)
+- [With HTTP/2, Python lost the answer of a drop behind a proxy](access/bug-http2-loses-the-answer-of-a-drop.md)
+- [A late overlay lifted a mark that had been loaded again](access/bug-late-overlay-lifts-a-mark.md)
+- [A late write uncovered a redacted privileged text](access/bug-late-write-over-a-slip-sheet.md)
+- [At a second site, a new key read what was marked before it was made](access/bug-new-key-reads-before-the-marks.md)
+- [After a lost majority, neither the replaced root key nor the valid one could force](access/bug-replaced-key-blocks-the-force.md)
+- [A replaced root key worked through a node that had stalled](access/bug-replaced-key-through-a-stalled-node.md)
+- [A restored cluster gave a revoked key's name away](access/bug-restore-frees-a-revoked-keys-name.md)
+- [A revocation or a drop waited for the slowest collection's backup](access/bug-revocation-waits-for-a-backup.md)
+- [An archive confirms a guess at a purged document of a scope, despite its salt](access/bug-traces-confirm-a-guess.md)
+- [A root key that was replaced before the log had any hash came back](access/bug-upgrade-revives-a-replaced-key.md)
+- [A token of the provider's new key got a final 401 while the provider was down or slow](access/bug-valid-token-refused-for-good.md)
+- [A write in a paused node outlasted its key's revocation](access/bug-write-outlasts-its-revocation.md)
 
 ## Memory and time
 
@@ -751,3 +868,19 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A heavy user's rounds steered other users' searches](memory-and-time/bug-heavy-users-rounds-steer-others.md)
 - [A burst of small writes on one connection was refused](memory-and-time/bug-burst-of-small-writes-is-refused.md)
 - [Small patches by filter took all the room for large answers](memory-and-time/bug-small-patches-take-the-room-for-answers.md)
+- [A split that began by itself stopped all writes for good](memory-and-time/bug-automatic-split-fills-the-disk.md)
+- [The dashboard showed no tagging](memory-and-time/bug-dashboard-shows-no-tagging.md)
+- [A dated patch of many marks stopped a node](memory-and-time/bug-dated-patch-of-many-marks.md)
+- [One dead node filled its peers' memory, and during a split took their processors](memory-and-time/bug-dead-node-fills-its-peers.md)
+- [A search that other nodes answer is `too_large` (partly open)](memory-and-time/bug-equal-nodes-disagree-on-too-large.md)
+- [Erasing a document takes time by the square of its versions](memory-and-time/bug-erasure-of-many-versions.md)
+- [The excerpt for `a NOT W/2 b` shows the occurrence that the search rules out](memory-and-time/bug-excerpt-shows-an-excluded-occurrence.md)
+- [One export paid for the whole collection's past](memory-and-time/bug-export-pays-for-the-collections-past.md)
+- [The history of a much tagged document takes time by the square of its tags](memory-and-time/bug-history-of-a-much-tagged-document.md)
+- [A returning voter was sent more keys than its memory held](memory-and-time/bug-returning-voter-gets-too-many-keys.md)
+- [One search for many names or words takes a node past its limit](memory-and-time/bug-search-for-many-names.md)
+- [A slow replica filled its memory with parts that waited to be indexed](memory-and-time/bug-slow-replica-decodes-all-its-parts.md)
+- [A few searches silence a node](memory-and-time/bug-squares-in-validation.md)
+- [After many tags a node can't start within its limit](memory-and-time/bug-tags-keep-a-node-from-starting.md)
+- [A load that fits is refused, for as long as it keeps trying](memory-and-time/bug-threads-keep-freed-memory.md)
+- [Six kinds of read took more memory than they reserved (partly open)](memory-and-time/bug-unreserved-in-the-sweep.md)

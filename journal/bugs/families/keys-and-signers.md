@@ -12,4 +12,4 @@
 
 ## Open
 
-[The known issues](../../../docs/known-issues.md) name the backups and receipts that don't verify with a list of signers from after a restored collection's drop.
+[The known issues](../../../README.md#known-issues) name the backups and receipts that don't verify with a list of signers from after a restored collection's drop.

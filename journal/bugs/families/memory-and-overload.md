@@ -12,4 +12,4 @@
 
 ## Open
 
-[The known issues](../../../docs/known-issues.md#stops-and-refusals) name the refusals near the highest rate, and a fast flood of connections. Memory is still shared out as fractions of a limit, and not as fixed slots.
+[The known issues](../../../README.md#stops-and-refusals) name the refusals near the highest rate, and a fast flood of connections. Memory is still shared out as fractions of a limit, and not as fixed slots.

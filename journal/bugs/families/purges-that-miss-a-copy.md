@@ -12,4 +12,4 @@
 
 ## Open
 
-[The known issues](../../../docs/known-issues.md#leaks) name the kept files that have no uid or no collection, and the purge that can't end while most disks are full.
+[The known issues](../../../README.md#leaks) name the kept files that have no uid or no collection, and the purge that can't end while most disks are full.

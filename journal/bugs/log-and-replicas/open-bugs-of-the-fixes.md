@@ -1,7 +1,7 @@
 # Open bugs that trials of the fixes found
 
 **Found by** a model that tested the fixes of restores, forces and the audit log, and one that tested those of imports and packages.
-[Known issues](../../../docs/known-issues.md) says how each shows, and names its test. No fix has been tried for these.
+[Known issues](../../../README.md#known-issues) says how each shows, and names its test. No fix has been tried for these.
 
 | bug | cause |
 |---|---|

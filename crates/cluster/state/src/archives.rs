@@ -1,11 +1,7 @@
 //! The archives that the cluster has been backed up into, so that a command can tell a missing one from a new one.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
-use tideline_model::{Digest, Snapshot};
-
-use crate::ClusterState;
+use tideline_model::Digest;
 
 /// Some operators begin an archive every day. The one that was noted longest ago is then forgotten.
 const MOST_ARCHIVES: usize = 4096;
@@ -19,18 +15,12 @@ pub struct KnownArchive {
     pub recipients: Option<Digest>,
 }
 
-impl ClusterState {
-    pub fn archives_at(&self, location: Digest) -> impl Iterator<Item = &KnownArchive> {
-        self.archives.iter().filter(move |it| it.location == location)
-    }
-
+impl KnownArchive {
     /// An archive keeps its recipients unless others are named, also at another location.
-    pub(crate) fn note_archive(&mut self, at: Snapshot, noted: &KnownArchive) -> Snapshot {
-        let archives = Arc::make_mut(&mut self.archives);
-        let earlier = archives.iter().rfind(|it| it.id == noted.id).and_then(|it| it.recipients);
-        archives.retain(|it| (it.location, &it.id) != (noted.location, &noted.id));
-        archives.push(KnownArchive { recipients: noted.recipients.or(earlier), ..noted.clone() });
+    pub(crate) fn note_in(&self, archives: &mut Vec<Self>) {
+        let earlier = archives.iter().rfind(|it| it.id == self.id).and_then(|it| it.recipients);
+        archives.retain(|it| (it.location, &it.id) != (self.location, &self.id));
+        archives.push(Self { recipients: self.recipients.or(earlier), ..self.clone() });
         archives.drain(..archives.len().saturating_sub(MOST_ARCHIVES));
-        at
     }
 }

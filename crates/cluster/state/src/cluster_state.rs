@@ -147,6 +147,13 @@ impl ClusterState {
         self.placed_at
     }
 
+    pub fn archives_at(
+        &self,
+        location: tideline_model::Digest,
+    ) -> impl Iterator<Item = &crate::KnownArchive> {
+        self.archives.iter().filter(move |it| it.location == location)
+    }
+
     /// The position that the command at this index of Raft's log gets, if it is the next to be applied.
     pub fn position_of(&self, index: u64) -> Snapshot {
         Snapshot(index + self.skipped)

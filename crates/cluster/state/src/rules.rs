@@ -99,7 +99,10 @@ impl ClusterState {
                 self.begin_restore(at, spec, *seen, origin, None, PlacementOrder::Groups)
             }
             Command::ScopeChains(collection, command) => self.change_scope_chains(at, *collection, command),
-            Command::NoteArchive(archive) => Ok(self.note_archive(at, archive)),
+            Command::NoteArchive(archive) => {
+                archive.note_in(Arc::make_mut(&mut self.archives));
+                Ok(at)
+            }
             Command::NoteSeal(collection, link) => self.note_seal(at, *collection, *link),
             Command::SkipPast(position) => Ok(self.pass_over(at, *position)),
             Command::Restore(restore) => self.restore(at, restore),

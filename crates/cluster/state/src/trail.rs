@@ -106,7 +106,7 @@ mod tests {
         }
     }
 
-    /// A known issue: see docs/known-issues.md.
+    /// A known issue: see README.md.
     #[test]
     #[should_panic(expected = "the client is served")]
     fn one_lost_command_of_a_resumed_leader_shows_however_late_its_client_returns() {

@@ -380,7 +380,7 @@ mod tests {
         sleep(3 * GRACE).await;
         let seat = porch.enter(CLIENT.into()).await.seat(ready(())).await.unwrap();
         let is_evicted = tokio::time::timeout(Duration::from_millis(50), seat.evicted()).await.is_ok();
-        assert!(!is_evicted, "a known issue: see docs/known-issues.md");
+        assert!(!is_evicted, "a known issue: see README.md");
     }
 
     #[tokio::test(start_paused = true)]

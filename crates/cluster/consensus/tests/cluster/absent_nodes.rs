@@ -151,7 +151,7 @@ async fn a_voter_that_goes_back_to_when_the_other_node_was_drained_waits_for_tha
     cluster.expect_collections(1).await;
 }
 
-/// A known issue: see docs/known-issues.md. To node 1 this is a restart of a cluster of one, which needs no operator.
+/// A known issue: see README.md. To node 1 this is a restart of a cluster of one, which needs no operator.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "serves without a write")]
 async fn a_copy_of_a_lone_voter_of_version_6_serves_nothing_while_it_is_cut_off() {

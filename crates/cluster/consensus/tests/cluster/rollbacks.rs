@@ -834,7 +834,7 @@ async fn voters_that_go_back_whole_serve_nothing_while_the_only_witness_is_away(
     cluster.expect_refusal(1..=3, "none has all the changes").await;
 }
 
-/// A known issue: see docs/known-issues.md. To the voters this is the case above, where they must not serve.
+/// A known issue: see README.md. To the voters this is the case above, where they must not serve.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a majority of the voters is up, and serves nothing")]
 async fn voters_that_restart_together_serve_although_another_node_is_dead() {

@@ -251,7 +251,7 @@ async fn no_replica_is_emptied_if_a_majority_needs_it() {
     assert_has_every_write(&cluster, 3, shard).await;
 }
 
-/// A known issue: see docs/known-issues.md.
+/// A known issue: see README.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the erasure waited for room")]
 async fn a_purge_ends_although_most_of_a_shards_disks_are_full() {

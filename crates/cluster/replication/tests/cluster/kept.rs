@@ -406,7 +406,7 @@ async fn purge_after_a_force_at_version_4(is_saved: bool, shares_a_write: bool) 
     holders(&cluster)
 }
 
-/// A known issue: see docs/known-issues.md.
+/// A known issue: see README.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the replicas keep the secret")]
 async fn a_purge_reaches_a_kept_replica_from_before_version_5_that_shares_a_write_with_its_collection() {
@@ -414,7 +414,7 @@ async fn a_purge_reaches_a_kept_replica_from_before_version_5_that_shares_a_writ
     assert_eq!(purge_after_a_force_at_version_4(true, true).await, 0, "the replicas keep the secret");
 }
 
-/// A known issue: see docs/known-issues.md.
+/// A known issue: see README.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the parts keep the secret")]
 async fn a_purge_reaches_kept_parts_from_before_version_5() {

@@ -420,7 +420,7 @@ fn a_hundred_coordinators_that_have_just_started_refuse_nothing_below_the_highes
         play(Run { coordinators: 100, load: 0.9, quiet: LEAD_IN, ..at_highest_rate(CLUSTERS[3], 0.0, seed) })
             .refused
     });
-    assert_eq!(refused, [0; 3], "a known issue: see docs/known-issues.md");
+    assert_eq!(refused, [0; 3], "a known issue: see README.md");
 }
 
 #[test]
@@ -449,7 +449,7 @@ fn under_one_search_in_a_hundred_is_late_in_a_slight_overload() {
 #[should_panic = "a known issue"]
 fn a_split_near_the_highest_rate_gets_no_search_refused() {
     let run = Run { lead_in: 0.9, load: 0.9 / 0.8, ..at_highest_rate(CLUSTERS[0], 0.0, 1) };
-    assert_eq!(play(run).refused, 0, "a known issue: see docs/known-issues.md");
+    assert_eq!(play(run).refused, 0, "a known issue: see README.md");
 }
 
 /// During a measured split at half of the highest rate, a coordinator got 50 writes a second, and syncs took up to 0.4 s.
