@@ -99,7 +99,9 @@ function warningOfMarks(objections, consent, withhold, { family }) {
   const own = new Set(distinct(objections.filter(({ cause }) => cause === "marked"), "holders"));
   const others = distinct(objections, "holders").filter((id) => !own.has(id));
   const marks = marksOf(objections);
-  const noteAlone = () => marks.forEach((it) => withheldAlone.add(it));
+  const noteAlone = () => {
+    for (const mark of marks) withheldAlone.add(mark);
+  };
   const choices = [
     ...(own.size > 0 ? withhold(others.length > 0 ? "Withhold only the marked ones" : "Withhold them", "withhold", key, noteAlone) : []),
     ...(family ? withhold("Withhold their whole families", "withhold_families", key) : []),

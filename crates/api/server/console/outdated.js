@@ -29,7 +29,7 @@ function keepForm() {
 export function restoreForm(formId) {
   const values = history.state?.[formId];
   // The first is the collection, which decides what the others offer.
-  values?.forEach((value, at) => at > 0 && (controlsOf(formId)[at].value = value));
+  for (let at = 1; at < (values?.length ?? 0); at++) controlsOf(formId)[at].value = values[at];
   return Boolean(values);
 }
 
