@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from known_issues import KNOWN_ISSUE, promise
 from support import PROGRAM, ROOT, SCHEMA, Cluster, corpus, eventually
 
 ATTRIBUTES = SCHEMA["attributes"] | {"tags": "keywords", "sent": "date", "subject": "text"}
@@ -267,7 +268,9 @@ def test_a_long_document_with_odd_attribute_names_can_be_imported_again(tmp_path
         assert load(cluster, documents, flags).document("long").attributes == dict.fromkeys(names, "x")
 
 
-def test_a_running_node_is_not_removed_while_it_keeps_quarantined_files(tmp_path):
+@pytest.fixture
+def keeping(tmp_path):
+    """A cluster whose drained node n4 has a quarantined file, and that file."""
     with Cluster(tmp_path / "cluster", nodes=4) as cluster:
         cluster.client().create_collection("cases", shards=4).write([{"id": id} for id in "abcdefghijkl"])
         cluster.stop(3)
@@ -279,9 +282,23 @@ def test_a_running_node_is_not_removed_while_it_keeps_quarantined_files(tmp_path
         # The purge ends only once the node has told the log of its files.
         cluster.run("purge", "cases", "a", "--yes")
         eventually("the erasure", lambda: not cluster.client().collection("cases").describe().get("erasing"))
-        assert "quarantined" in cluster.refuse("cluster", "remove", "n4")
-        kept.unlink()
-        eventually("the removal", lambda: cluster.spawn("cluster", "remove", "n4").wait() == 0)
+        yield cluster, kept
+
+
+def test_a_running_node_is_not_removed_while_it_keeps_quarantined_files(keeping):
+    cluster, kept = keeping
+    assert "quarantined" in cluster.refuse("cluster", "remove", "n4")
+    kept.unlink()
+    eventually("the removal", lambda: cluster.spawn("cluster", "remove", "n4").wait() == 0)
+
+
+@KNOWN_ISSUE
+def test_a_node_that_is_down_is_not_removed_while_it_keeps_quarantined_files(keeping):
+    cluster, kept = keeping
+    cluster.stop(3)
+    nodes = lambda: json.loads(cluster.run("status", "--json"))["nodes"]  # noqa: E731
+    eventually("its silence", lambda: not any(it["name"] == "n4" and it["alive"] for it in nodes()))
+    promise(cluster.spawn("cluster", "remove", "n4").wait() != 0 or not kept.exists())
 
 
 def test_a_force_ends_or_is_refused_if_only_a_former_voter_has_a_log(tmp_path):

@@ -118,3 +118,15 @@ async fn a_slow_replica_decodes_a_bounded_share_of_its_parts_and_takes_other_wri
     tokio::join!(writer.write("notes", note, None), release).0.unwrap();
     catch_up(&cluster).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_live_replica_that_is_slower_than_a_load_stays_close_behind_it() {
+    const WRITES: usize = 400;
+    let mut cluster = cluster().await;
+    cluster.slow_down("Part", PEERS, Duration::from_secs(1));
+    cluster.lose_stores_for([LAGGARD]);
+    load(&mut cluster, WRITES, 0).await;
+    let indexed = cluster.node(LAGGARD).replication.replicas.status().indexed_parts;
+    assert!(indexed >= WRITES as u64 / 2, "a known issue: see README.md");
+}
