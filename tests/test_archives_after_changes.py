@@ -1,0 +1,178 @@
+"""Archives around an upgrade, a way back and a restore, and the holds that they keep."""
+
+import itertools
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from known_issues import KNOWN_ISSUE, promise
+from support import PROGRAM, TIMEOUT_S, Cluster, Proxy, eventually
+from test_archives import Case, refuse_to_sign
+from test_disclose import PUBLIC_KEY, SECRET_KEY
+
+
+def command(cluster, program, *words):
+    """Its exit code, and all that it has said."""
+    child = cluster.spawn(*words, executable=program)
+    said = "".join(child.communicate(timeout=TIMEOUT_S))
+    return child.returncode, said
+
+
+def must(cluster, program, *words):
+    code, said = command(cluster, program, *words)
+    assert code == 0, said
+
+
+def install(cluster, program, *indices):
+    for index in indices:
+        cluster.install(index, program)
+        cluster.wait_until_ready()
+
+
+def wait_for_version_8(cluster):
+    eventually("version 8", lambda: "version 8" in cluster.run("status").splitlines()[0])
+
+
+@KNOWN_ISSUE
+def test_a_matter_that_was_closed_after_going_back_opens_after_the_upgrade(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", 3, previous) as cluster:
+        case, backup = Case(cluster, shards=1), ["backup", "--archive", "archive"]
+        case.write("a")
+        must(cluster, previous, *backup)
+        install(cluster, PROGRAM, 0)
+        case.write("b")
+        must(cluster, PROGRAM, *backup)
+        install(cluster, previous, 0)
+        if "delete this manifest" in command(cluster, previous, *backup)[1]:
+            (case.folder / "manifest.json").unlink()
+        case.write("c")
+        must(cluster, previous, "collection", "close", case.name, "--archive", "archive")
+        install(cluster, PROGRAM, 0, 1, 2)
+        _, said = command(cluster, PROGRAM, "collection", "open", case.name, "--without-idempotency-keys")
+        promise(case.found() == ["a", "b", "c"], said)
+
+
+@KNOWN_ISSUE
+def test_a_closed_matter_of_0_9_is_moved_into_the_regular_archive(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", 1, previous) as cluster:
+        case = Case(cluster, shards=1)
+        case.write("a")
+        must(cluster, previous, "backup", "--archive", "archive")
+        case.write("last")
+        must(cluster, previous, "collection", "close", case.name, "--archive", "cold")
+        install(cluster, PROGRAM, 0)
+        must(cluster, PROGRAM, "backup", "--archive", "archive")
+        shutil.copytree(Path("cold", case.name), case.folder, dirs_exist_ok=True)
+        code, said = command(cluster, PROGRAM, "collection", "close", case.name, "--archive", "archive")
+        promise(code == 0, said)
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("past", ["a restore", "a failed backup"])
+def test_a_drop_waits_for_a_backup_that_has_erased_the_purge(tmp_path, past):
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        case = Case(cluster, shards=1)
+        case.write("a", "secret")
+        case.backup()
+        if past == "a restore":
+            case.drop_and_restore()
+        case.purge("a")
+        if past == "a failed backup":
+            with Proxy(cluster, refuse_to_sign) as proxy:
+                assert case.backup_through(proxy).returncode == 1
+        code, said = command(cluster, PROGRAM, "collection", "drop", case.name, "--yes")
+        promise(code != 0 or "secret" not in case.archived_text(), said)
+
+
+@KNOWN_ISSUE
+def test_the_way_back_has_the_closed_matters(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", 1, previous) as cluster:
+        case = Case(cluster, shards=1)
+        case.write("a")
+        must(cluster, previous, "collection", "close", case.name, "--archive", "cold")
+        must(cluster, previous, "backup", "--archive", "way-back")
+        install(cluster, PROGRAM, 0)
+        case.ok("PUT", "/holds/case-1")
+        must(cluster, PROGRAM, "backup", "--archive", "archive")
+    with Cluster(tmp_path / "old-again", 1, previous) as cluster:
+        said = [
+            command(cluster, previous, "restore", case.name, "--archive", it) for it in ("way-back", "cold")
+        ]
+        found = Case(cluster, case.name).found()
+        promise(found == ["a"], said)
+
+
+@KNOWN_ISSUE
+def test_a_second_site_goes_on_saving_its_own_keys_after_the_upgrade(previous, tmp_path):
+    with (
+        Cluster(tmp_path / "first", 1, previous) as first,
+        Cluster(tmp_path / "second", 1, previous) as second,
+    ):
+        followed, _ = Case(first, shards=1), Case(second, shards=1)
+        secret, own = second.new_key("ada", role="read"), ["--archive", "own", "--with-access"]
+        must(first, previous, "backup", "--archive", "archive", "--with-access")
+        must(second, previous, "backup", *own)
+        install(second, PROGRAM, 0)
+        wait_for_version_8(second)
+        with second.spawn("restore", "--archive", "archive", "--follow", "--with-access") as follower:
+            next(line for line in follower.stdout if "keys and grants" in line)
+            eventually("the follower", lambda: Case(second, followed.name).found() == [])
+            follower.kill()
+        second.run("key", "revoke", "ada")
+        said = second.run("backup", *own)
+    with Cluster(tmp_path / "third", 1) as third:
+        third.run("restore", *own)
+        answer = third.http.get(f"{third.urls[0]}/v1/whoami", headers={"Authorization": f"Bearer {secret}"})
+        promise(answer.status_code == 401, said)
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("past", ["an upgrade", "a restore", "another spelling"])
+def test_a_missing_mount_gets_no_plain_archive(previous, tmp_path, past):
+    Path("key").write_text(SECRET_KEY)
+    program = previous if past == "an upgrade" else PROGRAM
+    with Cluster(tmp_path / "first", 1, program) as cluster, Cluster(tmp_path / "second", 1) as other:
+        case, location = Case(cluster, shards=1), "archive"
+        case.write("a", "secret")
+        must(cluster, program, "backup", "--archive", location, "--recipient", PUBLIC_KEY)
+        if past == "an upgrade":
+            install(cluster, PROGRAM, 0)
+            wait_for_version_8(cluster)
+        elif past == "a restore":
+            cluster = other
+            cluster.run("restore", "--archive", location, "--identity", "key")
+        else:
+            location = "first/../archive"
+        Path("archive").rename("unmounted")
+        Path("archive").mkdir()
+        _, said = command(
+            cluster, PROGRAM, "collection", "close", case.name, "--archive", location, "--identity", "key"
+        )
+        promise("secret" not in case.archived_text(), said)
+
+
+@KNOWN_ISSUE
+def test_holds_that_were_once_released_are_placed_again_at_the_same_time(tmp_path):
+    labels = [f"case-{number}" for number in range(16)]
+    with Cluster(tmp_path / "cluster", 3) as cluster, ThreadPoolExecutor(16) as pool:
+        case = Case(cluster, shards=1)
+        for label, method in itertools.product(labels, ["PUT", "DELETE"]):
+            case.ok(method, f"/holds/{label}")
+        said = list(pool.map(lambda label: command(cluster, PROGRAM, "hold", case.name, label), labels))
+        promise(set(case.ok("GET", "")["holds"]) == set(labels), [it[1] for it in said if it[0]])
+
+
+@KNOWN_ISSUE
+def test_an_opening_takes_the_holds_that_the_archive_has(tmp_path):
+    with Cluster(tmp_path / "old", 1) as old, Cluster(tmp_path / "new", 1) as new:
+        case = Case(old, shards=1)
+        case.write("a")
+        old.run("collection", "close", case.name, "--archive", "archive")
+        new.run("restore", "--archive", "archive")
+        case.ok("PUT", "/holds/case-1")
+        old.run("backup", "--archive", "archive")
+        new.run("collection", "open", case.name)
+        purge = Case(new, case.name).send("POST", "/purge", {"ids": ["a"]})
+        promise(purge.status_code == 409, purge.text)
