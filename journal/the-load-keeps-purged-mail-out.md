@@ -41,6 +41,11 @@ Two cases stay open, in which the collection holds nothing that ties the input t
 
 A purge that was taken back for one copy used to free all others. It no longer does, since a node can't tell the message that came back from a slip sheet.
 
+## Replacements
+
+The first design asked only about inserts, so `--replace` wrote purged mail over its slip sheet. Asking about every replacement would stop Bates overlays and moves of slip sheets, and the redaction of another custodian's stored copy.
+So a replacement is kept out only if its own id was purged, and it changes the text, the subject, a person or the file's name.
+
 ## Keys
 
 The node could keep a copy out for any key. But a key could then find out what was purged outside its filter, by trying stems and Message-IDs. So a key that can't see all purges that count adds no mail after any purge, whatever that was of.

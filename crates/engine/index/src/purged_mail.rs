@@ -42,8 +42,7 @@ impl View {
 
     fn sum_up_mail(&self, purges: &[Purge]) -> Result<MailSummary> {
         let (mut summary, mut seen) = (MailSummary::default(), BTreeSet::new());
-        for purge @ (id, _) in beginning_with(purges, MailId::PREFIX) {
-            let Some(mail_id) = MailId::parse(id.as_str()) else { continue };
+        for purge @ (id, _) in purges {
             for (_, place, ordinal) in self.versions_before(purge)? {
                 let (segment, scope) =
                     (&self.all_segments()[place as usize], self.scope_of_version(place, ordinal)?);
@@ -58,6 +57,7 @@ impl View {
                         .or_default()
                         .push((id.clone(), scope.clone()));
                 }
+                let Some(mail_id) = MailId::parse(id.as_str()) else { continue };
                 let remainder = Remainder::of(mail_id, tombstone.is_none_or(|it| it.kin().is_some()));
                 if seen.insert((remainder, scope == ErasedScope::Unknown, scope.clone().into_value())) {
                     summary.samples.push(PurgedMail { id: id.clone(), scope, clue: Clue::Sample(remainder) });

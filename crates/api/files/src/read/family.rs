@@ -1,6 +1,6 @@
 //! Turns one message into a *family*: a record for the message, and one for each attachment.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use mail_parser::{Addr, Address, HeaderName, HeaderValue, Message, MimeHeaders};
@@ -56,18 +56,21 @@ pub const ATTRIBUTES: [(&str, AttributeKind); 17] = [
 
 /// The message first, then its attachments, with those of an attached message after that one.
 /// Their ids are `id`, `id.0001` and so on, so that in the order of ids a family stays together.
-/// With them comes a remark on each of their Date headers that gives no date.
+/// With them comes a remark on each of their Date headers that gives no date, and their [`Enclosures`].
 pub fn records(
     raw: &[u8],
     identity: &Identity,
     source: &str,
     zones: &Zones,
-) -> Result<(Vec<Record>, Vec<String>)> {
+) -> Result<(Vec<Record>, Vec<String>, Enclosures)> {
     let id = identity.id().to_string();
     let part = Part::parse(raw);
     let message = part.headers();
     ensure!(is_mail(&message), "it is not a message: it has no From, Date or Message-ID");
-    let mut family = Family { members: Vec::new(), uuencoded: Vec::new(), unread_dates: Vec::new(), zones };
+    let mut family = {
+        let (members, uuencoded, unread_dates, uuencoded_in, enclosures) = Default::default();
+        Family { members, uuencoded, unread_dates, uuencoded_in, enclosures, holder: 0, zones }
+    };
     family.add_message(&part, 0)?;
     let people = ADDRESS_HEADERS.into_iter().flat_map(|name| message.header_values(name));
     let people = BTreeSet::from_iter(parsed_addresses(people.filter_map(HeaderValue::as_address)));
@@ -80,18 +83,29 @@ pub fn records(
         "thread": thread.as_deref().unwrap_or(MailId::parse(&id).map_or(&*id, MailId::beginning)),
         "source": source,
     }));
-    let unread_dates = family.unread_dates;
+    let (unread_dates, mut enclosures) = (family.unread_dates, family.enclosures);
+    enclosures.holders.extend((family.members.len()..).zip(family.uuencoded_in));
+    enclosures.holders.retain(|_, holder| *holder > 0);
     let mut family: Vec<Record> = family.members.into_iter().chain(family.uuencoded).collect();
     for (place, member) in family.iter_mut().enumerate() {
         let id = if place == 0 { id.clone() } else { format!("{id}.{place:04}") };
         member.extend(fields(json!({"id": id, "is_attachment": place > 0})));
         member.extend(shared.clone());
     }
-    Ok((family, unread_dates))
+    Ok((family, unread_dates, enclosures))
 }
 
 pub fn is_mail(message: &Message) -> bool {
     message.from().is_some() || message.header_raw("Date").is_some() || message.message_id().is_some()
+}
+
+/// The messages within a message. Members go by their places in the family, which are the numbers in their ids.
+#[derive(Debug, Default)]
+pub struct Enclosures {
+    /// For each attachment of an attached message, that message.
+    pub holders: BTreeMap<usize, usize>,
+    /// The Message-ID of each attachment that is a saved message, and was read as a text.
+    pub saved: BTreeMap<usize, String>,
 }
 
 struct Family<'a> {
@@ -99,7 +113,12 @@ struct Family<'a> {
     /// Files that were found within texts. They are numbered last, so that the other members have the ids
     /// that older versions gave them.
     uuencoded: Vec<Record>,
+    /// For each of those, the place of its message.
+    uuencoded_in: Vec<usize>,
     unread_dates: Vec<String>,
+    enclosures: Enclosures,
+    /// The place of the message whose parts are being added.
+    holder: usize,
     zones: &'a Zones,
 }
 
@@ -127,12 +146,13 @@ impl Family<'_> {
     fn add_message(&mut self, part: &Part, depth: usize) -> Result<()> {
         let place = self.members.len();
         self.members.push(Record::new());
-        let mut body = Body::default();
+        let (mut body, outer) = (Body::default(), std::mem::replace(&mut self.holder, place));
         self.add_part(
             part,
             Position { parent: "", is_first: true, is_in_alternative: false, depth },
             &mut body,
         )?;
+        self.holder = outer;
         let message = part.headers();
         self.members[place] = message_record(&message, &body, self.zones)?;
         let Some(written) = message.header_raw("Date") else { return Ok(()) };
@@ -169,6 +189,7 @@ impl Family<'_> {
             body.add(&text, position.is_in_alternative);
         } else {
             let place = self.members.len();
+            self.enclosures.holders.insert(place, self.holder);
             self.add_attachment(&content, kind, &headers, position.depth)?;
             self.members[place].insert("file_name".into(), json!(name));
             self.members[place].extend(media_type.map(|it| ("media_type".into(), it.into())));
@@ -217,6 +238,8 @@ impl Family<'_> {
             }
             // A multipart comes here only if it has no parts.
             _ if kind.starts_with("text") || kind.starts_with("multipart") => {
+                let saved = threads::own_id(&Part::parse(&content.bytes).headers());
+                self.enclosures.saved.extend(saved.map(|it| (self.members.len(), it)));
                 text_record(self.text_in(content, kind, headers)?)
             }
             _ => binary_record(&content.bytes),
@@ -251,6 +274,7 @@ impl Family<'_> {
         }
         for (name, bytes) in transfer::take_uuencoded(&mut text.text, MAX_MEMBERS) {
             self.uuencoded.push(uuencoded_record(&name, &bytes));
+            self.uuencoded_in.push(self.holder);
             self.check_size()?;
         }
         Ok(text)

@@ -207,10 +207,12 @@ impl Messages {
 
     fn read_family(&mut self, (identity, bytes): Identified) -> Result<Vec<Record>> {
         let identity = Arc::new(identity.counted(&mut self.copies));
-        let (records, unread_dates) = family::records(&bytes, &identity, &self.source, &self.zones)?;
+        let (records, unread_dates, enclosures) =
+            family::records(&bytes, &identity, &self.source, &self.zones)?;
         self.origin = Some(MailOrigin {
             identity,
             unread_dates: unread_dates.into(),
+            enclosures: enclosures.into(),
             whole_file: self.whole_file.clone(),
             message_id: records[0]
                 .get(MailMessage::MESSAGE_ID)

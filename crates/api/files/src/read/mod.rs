@@ -231,6 +231,7 @@ pub struct MailOrigin {
     pub identity: Arc<Identity>,
     /// A remark on each Date header in its family that gives no date.
     pub unread_dates: Arc<[String]>,
+    pub enclosures: Arc<family::Enclosures>,
     /// That of its mailbox as one message, if the file's name doesn't show it to be a mailbox.
     pub whole_file: Option<Arc<Identity>>,
     /// That of its family's message.

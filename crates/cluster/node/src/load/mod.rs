@@ -102,6 +102,8 @@ struct Judgement {
     document: Option<Document>,
     /// The outdated fields in which the document still differs from the record after a load that replaces.
     overruled: Vec<String>,
+    /// Whether it replaces what a message says, and not only how it is filed or coded.
+    refills: bool,
 }
 
 /// What a load does with one record. The log keeps these, so their names are fixed.
@@ -196,7 +198,7 @@ impl LoadOutcome {
 
 impl Judgement {
     fn plain(verdict: LoadOutcome, document: Option<Document>) -> Self {
-        Self { verdict, document, overruled: Vec::new() }
+        Self { verdict, document, overruled: Vec::new(), refills: false }
     }
 
     /// What the fields that it names take, in the plan and then in the answer's JSON.
@@ -346,7 +348,7 @@ impl LoadPlan {
 
     fn note(&mut self, place: usize, judged: Result<Judgement>) -> Result<()> {
         self.for_fields.add(judged.as_ref().map_or(0, Judgement::field_bytes))?;
-        self.verdicts[place].1 = judged.map(|Judgement { verdict, document, overruled }| {
+        self.verdicts[place].1 = judged.map(|Judgement { verdict, document, overruled, .. }| {
             self.overruled.extend((!overruled.is_empty()).then_some((place, overruled)));
             self.documents.extend(document.map(|document| (place, document)));
             verdict
@@ -568,7 +570,7 @@ impl<'a> Loader<'a> {
                 // A client may take it for the snapshot since which its documents must be unchanged.
                 plan.snapshot = number;
             }
-            let judgement = Judgement { verdict, document: None, overruled };
+            let judgement = Judgement { overruled, ..Judgement::plain(verdict, None) };
             plan.note(place, Ok(judgement)).map_err(|error| unlisted(number, &error))?;
         }
         plan.into_answer()
@@ -594,12 +596,13 @@ impl<'a> Loader<'a> {
             compares_first: self.load.mail.is_some(),
         };
         let mut pages = self.node.searcher.last_versions(cluster_state, name, &ids)?.with_past(past);
-        let pace = &mut pacer(self.node);
+        let (pace, mut refilled) = (&mut pacer(self.node), Vec::new());
         while let Some(page) = pages.next().await? {
             let mut bytes = 0;
             for (place, last) in page {
                 tokio::task::coop::consume_budget().await;
                 let judged = self.judge(&self.load.records[place], last, access_filter.as_ref(), pace).await;
+                refilled.extend(judged.as_ref().is_ok_and(|it| it.refills).then_some(place));
                 plan.note(place, judged)?;
                 bytes += plan.documents.get(&place).map_or(0, Document::total_bytes);
             }
@@ -607,7 +610,7 @@ impl<'a> Loader<'a> {
                 plan.memory.push(self.node.env.memory.reserve(bytes as u64, Purpose::Growth)?);
             }
         }
-        self.keep_out_purged_mail(cluster_state, &mut plan, access_filter.as_ref()).await?;
+        self.keep_out_purged_mail(cluster_state, &mut plan, &refilled, access_filter.as_ref()).await?;
         Ok(plan)
     }
 
@@ -668,7 +671,8 @@ impl<'a> Loader<'a> {
             true => Cow::Owned(Record { has_text: false, ..record.clone() }),
             false => Cow::Borrowed(record),
         };
-        let is_same = differences.is_empty();
+        let (is_same, has_other_content) =
+            (differences.is_empty(), differences.iter().any(|it| mail::is_content(it)));
         let differs = |name: &&String| record.document.attributes.get(*name) != stored.attributes.get(*name);
         let overruled = outdated.iter().filter(|name| load.replaces && differs(name));
         let mut overruled = Vec::from_iter(overruled.map(|name| format!("attributes.{name}")));
@@ -690,7 +694,8 @@ impl<'a> Loader<'a> {
         let is_written = verdict.is_written();
         overruled.retain(|_| is_written || verdict == LoadOutcome::Overruled);
         let document = is_written.then(|| load.merged(record, stored, &outdated, self.schema()));
-        Ok(Judgement { verdict, document, overruled })
+        let refills = has_other_content && verdict == LoadOutcome::Replaced;
+        Ok(Judgement { verdict, document, overruled, refills })
     }
 
     /// A key must not be able to test guesses at what a document held while it was hidden, so no such values are compared.
@@ -722,7 +727,12 @@ impl<'a> Loader<'a> {
             return Err(outside("the last version of", &stored.id));
         }
         let mut differences = as_upserted.unwrap_or_else(|| load.differences(record, &stored, &outdated));
-        let mut later = load.later_fields(&differences, rewritten.as_ref());
+        let mut later = load.later_fields(
+            &record.document,
+            (&stored, version.is_deleted),
+            &differences,
+            rewritten.as_ref(),
+        );
         // A document that has been moved is still named as one of another scope.
         self.schema().scoped_by().inspect(|(name, _)| _ = later.remove(&format!("attributes.{name}")));
         differences.retain(|field| !later.contains(field));

@@ -122,7 +122,7 @@ impl<'a> Sender<'a> {
         let Some(last) = records.last() else { return Ok(()) };
         let (last_number, columns) = (last.number, last.columns.to_vec());
         let mail =
-            last.mail_origin.is_some().then(|| records.iter().map(|it| described(fields, it)).collect());
+            last.mail_origin.is_some().then(|| records.iter().flat_map(|it| described(fields, it)).collect());
         let only_adds_mail = !self.template.replace && mail.is_some();
         if self.in_flight.len() == BATCHES_IN_FLIGHT {
             self.settle_oldest().await?;
