@@ -32,7 +32,7 @@ The hashes are entries of the change's traces, under a chain's number that no at
 every place that builds an erased change. A sorted section of each segment finds them by bisection. A replica records them if it rewrites its file at version 8, so replicas may differ about a purge during the upgrade.
 One without the hashes only objects more.
 
-A purge without a hash is *untraced*, unless it was of imported mail or a remaining family is named after it. That goes for purges before version 8, and for a `--families` attribute of another name.
+A purge without a hash is *untraced*, unless a remaining family is named after it by more than a number, or it was of imported mail and only its family is sought. That goes for purges before version 8, and for a `--families` attribute of another name.
 0.9.0 let a plain export go on then. It now stops, and `--unrelated` waives only this doubt, so that nobody gets used to `--released '*'`. Finding untraced purges reads the scope's erased rows, in constant memory.
 
 ## Checks and cost

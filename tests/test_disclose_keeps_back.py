@@ -14,6 +14,7 @@ from support import TIMEOUT_S, Proxy
 from test_disclose import VECTOR, Firm, all_bytes, assert_verdict, document
 from test_export_safety import collection_of
 from test_forgeries import export
+from test_waivers import purge, volume
 
 KINDS = {"matter": "keyword", "custodian": "keyword", "family": "keyword", "privileged": "boolean"}
 NOT_COUNSEL = {"not": {"eq": {"custodian": "counsel"}}}
@@ -190,6 +191,20 @@ def test_an_earlier_purge_withholds_the_family_that_it_was_in_whatever_its_id(sm
     message = "M-3f9a1c0b7d2e4a6188c01e5b"
     assert after_purging(message, message) == ["list", "opinion", "annex", "lunch"]
     assert after_purging("ABC-3", "c") == ["list", "lunch"]
+
+
+@pytest.mark.parametrize("is_purged_first", [False, True])
+def test_no_package_is_made_past_a_purge_that_left_no_trace_of_its_family(cluster, is_purged_first):
+    cases = volume(cluster, "volume")
+    firm = Firm(cluster, cases.name)
+    if is_purged_first:
+        purge(cases, "a")
+    receipts = export(firm, "hits.csv", "--match=list", "--families=volume", "--unrelated=a")
+    if not is_purged_first:
+        purge(cases, "a")
+    package, command = firm.disclosing(receipts, "--accept")
+    assert "--unrelated 'a'" in cluster.refuse(*command) and not package.exists()
+    cluster.run(*command, "--unrelated=a")
 
 
 def test_a_withheld_value_of_a_deleted_document_withholds_its_family(small):

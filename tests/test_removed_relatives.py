@@ -13,6 +13,7 @@ from test_disclose import Firm
 from test_export_safety import collection_of, refusal
 from test_marked_relatives import FIND, mail, written  # noqa: F401
 from test_sign_on import UNMARKED, mark, send
+from test_waivers import purge
 
 KINDS = {"family": "keyword", "privileged": "boolean"}
 FAMILIES = "--withhold-families=privileged=true"
@@ -119,3 +120,12 @@ def test_a_purged_document_counts_for_a_family_that_is_not_named_after_it(cluste
     assert "such as a" in refusal(cluster, cases)
     assert written(cluster, cases, FAMILIES) == ["c"]
     assert written(cluster, cases, FAMILIES, "--released=a") == ["b", "c"]
+
+
+def test_no_families_are_withheld_past_a_purge_that_left_no_trace_of_its_own(cluster):
+    records = [{"volume": "F-17", "privileged": True}, {"volume": "F-17"}, {"volume": "F-18"}]
+    cases = collection_of(cluster, {"volume": "keyword", "privileged": "boolean"}, *records)
+    purge(cases, "a")
+    flags = ["--families=volume", FAMILIES, "--allow-absent-values"]
+    assert "--unrelated 'a'" in refusal(cluster, cases, *flags)
+    assert written(cluster, cases, *flags, "--unrelated=a") == ["b", "c"]

@@ -160,6 +160,11 @@ pub fn families_named_after(id: &str) -> impl Iterator<Item = &str> {
     [id].into_iter().chain(id.rsplit_once('.').filter(|it| is_number(it.1)).map(|it| it.0))
 }
 
+/// Documents and families may be numbered apart, so a family with this name may have nothing to do with such an id.
+pub fn is_bare_number(name: &str) -> bool {
+    name.bytes().all(|it| it.is_ascii_digit())
+}
+
 /// An import names a message's family after its id, so that can't have been in another.
 pub fn is_imported_message(id: &str) -> bool {
     let hash = id.strip_prefix("M-").and_then(|it| it.get(..24));

@@ -14,7 +14,7 @@ use tideline_model::objections::{
     Cause, Ground, Leaving, MarkWaiver, Named, Objections, Parties, Relatives, Waivers, Withholding,
     keeps_back, negations_in,
 };
-use tideline_model::vocabulary::{families_named_after, is_family, texts};
+use tideline_model::vocabulary::{families_named_after, is_bare_number, is_family, texts};
 use tideline_model::{
     AccessFilter, AttributeKind, DocId, Error, Filter, Grant, Hit, Kin, Result, Schema, Scope, Value, Version,
 };
@@ -68,7 +68,7 @@ pub async fn find(
 
     let searches = Searches { app: &app, caller: &caller, collection: &collection, scope };
     let (lacks_families, families) =
-        (Box::pin(searches.lack_families(&leaving, &schema)).await?, leaving.families.clone());
+        (Box::pin(searches.lack_families(&leaving, &schema)).await?, tracing_attributes(&leaving));
     let (mut objections, _held) = app.node.searcher.objections(&collection, leaving).await?;
     Box::pin(searches.trace_by_names(&mut objections, &families)).await?;
     let others = [(Cause::NoFamilies, lacks_families), (Cause::TellingReceipts, has_telling_receipts)];
@@ -170,8 +170,28 @@ fn waivers(body: WaiversBody, schema: &Schema) -> Result<Waivers> {
     })
 }
 
+/// The attributes in which a family's name can trace a purge. One that leaves no hash, such as a thread, is traced by no other.
+fn tracing_attributes(leaving: &Leaving) -> BTreeSet<String> {
+    let all = leaving.families.iter().chain(leaving.withheld.iter().flat_map(Withholding::open_family));
+    let unhashed = BTreeSet::from_iter(all.filter(|by| !Kin::is_kept(by)).cloned());
+    match unhashed.len() {
+        0 => leaving.families.clone(),
+        1 => unhashed,
+        _ => BTreeSet::new(),
+    }
+}
+
+/// Whether a name says that unrelated files share its values.
+fn describes_files(name: &str) -> bool {
+    const ENDINGS: &str =
+        "custodian source author title subject folder path name type kind ext extension language hash md5";
+    let name = name.to_ascii_lowercase();
+    ENDINGS.split(' ').any(|ending| name.ends_with(ending))
+}
+
 impl Searches<'_> {
-    /// Whether families are to be withheld, but no document of the scope has one, or a withheld one has it elsewhere.
+    /// Whether families are to be withheld, but a withheld document has its own elsewhere. In a scope without families, that
+    /// may be any keyword that it shares with a document which is not withheld.
     async fn lack_families(&self, leaving: &Leaving, schema: &Schema) -> Result<bool> {
         let open = Vec::from_iter(leaving.withheld.iter().filter(|it| it.open_family().is_some()));
         if open.is_empty() || leaving.ids.is_empty() || leaving.is_filtered {
@@ -184,12 +204,26 @@ impl Searches<'_> {
         let others = schema.attributes.keys().filter(|name| Kin::is_of_family(name) && !used.contains(name));
         let is_withheld = Filter::Or(open.iter().map(|it| it.test.clone()).collect());
         let is_astray =
-            Filter::And(vec![has_any(others.collect()), Filter::Not(has_family.clone().into()), is_withheld]);
-        Ok(self.hits(has_family, None, 1).await?.is_empty()
-            || !self.hits(is_astray, None, 1).await?.is_empty())
+            vec![has_any(others.collect()), Filter::Not(has_family.clone().into()), is_withheld.clone()];
+        let mut signs = vec![is_astray];
+        if self.hits(has_family, None, 1).await?.is_empty() {
+            let keywords =
+                schema.attributes.iter().filter(|it| *it.1 == AttributeKind::Keyword).map(|it| it.0);
+            let possible =
+                keywords.filter(|&by| Some(by) != schema.cluster_by.as_ref() && !describes_files(by));
+            let is_free = Filter::Not(is_withheld.clone().into());
+            signs.extend(possible.map(|by| vec![Filter::related(by, is_withheld.clone()), is_free.clone()]));
+        }
+        for sign in signs {
+            if !self.hits(Filter::And(sign), None, 1).await?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    /// An untraced document was in the family that is named after it, if there is one. A slip sheet doesn't show that.
+    /// An untraced document was in the family that is named after it, if there is one. A slip sheet doesn't show that,
+    /// nor does a bare number.
     async fn trace_by_names(&self, objections: &mut Objections, families: &BTreeSet<String>) -> Result<()> {
         let ground = Ground::new(Cause::UntracedPurge);
         let untraced = objections.get_mut(&ground).map(|parties| &mut parties.holders);
@@ -200,8 +234,8 @@ impl Searches<'_> {
             values: untraced.iter().map(|id| keyword(id.as_str())).collect(),
         };
         for by in families {
-            let values =
-                untraced.iter().flat_map(|id| families_named_after(id.as_str())).map(keyword).collect();
+            let names = untraced.iter().flat_map(|id| families_named_after(id.as_str()));
+            let values = names.filter(|name| !is_bare_number(name)).map(keyword).collect();
             let members = Filter::And(vec![
                 Filter::In { attribute: by.clone(), values },
                 Filter::Not(own.clone().into()),

@@ -101,12 +101,17 @@ impl Hearing {
 
     /// Whoever waives a mark of redaction means the redacted text, and not the one that it has replaced.
     async fn redactions(&mut self, all: &BTreeSet<Sighting>) -> Vec<Ground> {
-        let replaced = all.iter().find(|it| it.when == When::Shown && it.has_ended);
-        let Some(replaced) = replaced.filter(|_| !self.leaving.waivers.privilege) else { return Vec::new() };
+        let ended = Vec::from_iter(all.iter().filter(|it| it.when == When::Shown && it.has_ended));
+        if ended.is_empty() || self.leaving.waivers.privilege {
+            return Vec::new();
+        }
         let mut grounds = Vec::new();
         for mark in BTreeSet::from_iter(all.iter().flat_map(|it| &it.marks)) {
             self.pace.spend(READING_EFFORT * (mark.attribute.len() + mark.value.bytes())).await;
-            if claims_redaction(&mark.attribute, &mark.text()) && !replaced.marks.contains(mark) {
+            self.pace.spend(ENTRY_EFFORT * ended.len()).await;
+            if claims_redaction(&mark.attribute, &mark.text())
+                && let Some(replaced) = ended.iter().find(|it| it.is_rewritten || !it.marks.contains(mark))
+            {
                 grounds.push(Ground { is_later: true, ..replaced.marked(Cause::Marked, mark) });
             }
         }

@@ -46,6 +46,8 @@ pub struct Sighting {
     pub when: When,
     /// Whether a write has replaced or deleted this version.
     pub has_ended: bool,
+    /// Whether the id has another text by now. It is only set for a leaving document's shown state with marks.
+    pub is_rewritten: bool,
     /// It has none outside the scope.
     pub families: Vec<Family>,
     pub marks: Vec<Mark>,

@@ -89,7 +89,8 @@ impl<'a> Walk<'a> {
     async fn add(&mut self, id: &DocId, pace: &mut Pacer) -> Result<()> {
         let (versions, _held) = self.versions(id, pace).await?;
         let (query, mut is_hidden_since) = (self.query, false);
-        let mut successor = None::<(Version, Document)>;
+        let (mut successor, mut is_successor_hidden) = (None::<(Version, Document)>, false);
+        let newest = versions.iter().rfind(|it| it.begin <= query.through).copied();
         for &version in versions.iter().rev() {
             let is_earlier = version.end.is_some_and(|end| end <= query.snapshots[0]);
             if is_earlier && query.sought.is_none() {
@@ -99,21 +100,27 @@ impl<'a> Walk<'a> {
             let mut written =
                 self.view.all_segments()[version.place as usize].read_attributes(version.ordinal)?;
             written.id = id.clone();
-            if self.is_hidden(version, &written, pace).await? {
+            let is_hidden = self.is_hidden(version, &written, pace).await?;
+            if is_hidden {
                 if query.is_filtered {
                     break;
                 }
                 is_hidden_since |= !is_earlier;
             } else if version.begin <= query.through {
-                for state in self.states(version, &written, pace).await? {
-                    let is_recoded = is_earlier
-                        && self.is_recoded(version, &state.document, successor.as_ref(), pace).await?;
+                let states = self.states(version, &written, pace).await?;
+                let next = successor.as_ref().filter(|(next, _)| version.end == Some(next.begin));
+                if let Some(next) = next.filter(|_| !is_successor_hidden) {
+                    self.draft_departure(&states[0].document, next, pace).await?;
+                }
+                for state in states {
+                    let is_recoded =
+                        is_earlier && self.is_recoded(version, &state.document, next, pace).await?;
                     if !is_recoded && self.allows(&state.document, pace).await? {
-                        self.draft(version, state, is_earlier, pace).await?;
+                        self.draft(version, newest, state, is_earlier, pace).await?;
                     }
                 }
             }
-            successor = Some((version, written));
+            (successor, is_successor_hidden) = (Some((version, written)), is_hidden);
         }
         self.held.add(size_of::<Sightings>() + id.as_str().len())?;
         self.walked.push(Sightings { id: id.clone(), all: BTreeSet::new(), is_hidden_since });
@@ -176,7 +183,7 @@ impl<'a> Walk<'a> {
     }
 
     /// Whether the next version has the same text, scope and families. It is then the same document with other coding,
-    /// as after a patch. Any other may be a slip sheet.
+    /// as after a patch. Any other may be a slip sheet. Without a text to go by, it must also drop no attribute.
     async fn is_recoded(
         &self,
         version: Version,
@@ -184,43 +191,94 @@ impl<'a> Walk<'a> {
         successor: Option<&(Version, Document)>,
         pace: &mut Pacer,
     ) -> Result<bool> {
-        let Some((next, written)) = successor.filter(|(next, _)| version.end == Some(next.begin)) else {
+        let Some((next, written)) = successor else {
             return Ok(false);
         };
         let mut names = self.query.families.keys().chain(&self.query.schema.cluster_by);
         if names.any(|name| last.attributes.get(name) != written.attributes.get(name)) {
             return Ok(false);
         }
+        let drops_nothing = last.attributes.keys().all(|name| written.attributes.contains_key(name));
+        Ok(self.shared_text_bytes(version, *next, pace).await?.is_some_and(|it| it > 0 || drops_nothing))
+    }
+
+    /// It is `None` if their texts differ.
+    async fn shared_text_bytes(
+        &self,
+        version: Version,
+        next: Version,
+        pace: &mut Pacer,
+    ) -> Result<Option<usize>> {
         let segments = self.view.all_segments();
         let bytes = |it: &Version| segments[it.place as usize].record_bytes(it.ordinal);
-        let _held = pace.room.hold(TEXT_GROWTH * (bytes(&version)? + bytes(next)?))?;
+        let _held = pace.room.hold(TEXT_GROWTH * (bytes(&version)? + bytes(&next)?))?;
         let text = |it: &Version| segments[it.place as usize].read_text(it.ordinal).map(|it| it.text);
-        let (own, other) = (text(&version)?, text(next)?);
+        let (own, other) = (text(&version)?, text(&next)?);
         pace.spend(READ_EFFORT + own.len() + other.len()).await;
-        Ok(!own.is_empty() && own == other)
+        Ok((own == other).then_some(own.len()))
+    }
+
+    /// A write that marks a relative and takes it out of a family counts as if it had marked it first.
+    async fn draft_departure(
+        &mut self,
+        last: &Document,
+        (next, written): &(Version, Document),
+        pace: &mut Pacer,
+    ) -> Result<()> {
+        let query = self.query;
+        if query.sought.is_none() || query.snapshots.last().is_some_and(|&it| it < next.begin) {
+            return Ok(());
+        }
+        let (mut families, kept) = (families_in_scope(last, query), families_in_scope(written, query));
+        families.retain(|family| query.seeks(family) && !kept.contains(family));
+        if families.is_empty() || !self.allows(last, pace).await? || !self.allows(written, pace).await? {
+            return Ok(());
+        }
+        let marks = self.marks(written.clone(), pace).await;
+        if marks.is_empty() {
+            return Ok(());
+        }
+        let (when, passed) = (When::Earlier, Vec::new());
+        self.keep(
+            *next,
+            next.begin,
+            Sighting { when, has_ended: true, is_rewritten: false, families, marks, passed },
+        )
     }
 
     async fn draft(
         &mut self,
         version: Version,
+        newest: Option<Version>,
         state: State,
         is_earlier: bool,
         pace: &mut Pacer,
     ) -> Result<()> {
         let (query, State { document, at, is_shown }) = (self.query, state);
-        let is_in_scope = query.scope.as_ref().is_none_or(|scope| scope.contains(&document));
-        let families = if is_in_scope { families_of(&document, query) } else { Vec::new() };
+        let families = families_in_scope(&document, query);
         if is_earlier && !families.iter().any(|family| query.seeks(family)) {
             return Ok(());
         }
-        let when = match is_shown && is_in_scope {
+        let when = match is_shown && is_in_scope(&document, query) {
             true => When::Shown,
             false if is_earlier => When::Earlier,
             false => When::Later,
         };
         let has_ended = version.end.is_some_and(|end| end <= query.through);
         let marks = self.marks(document, pace).await;
-        let sighting = Sighting { when, has_ended, families, marks, passed: Vec::new() };
+        let matters = query.sought.is_none() && when == When::Shown && !marks.is_empty();
+        let is_rewritten = match newest.filter(|it| matters && it.begin > version.begin) {
+            Some(newest) => self.shared_text_bytes(version, newest, pace).await?.is_none(),
+            None => false,
+        };
+        self.keep(
+            version,
+            at,
+            Sighting { when, has_ended, is_rewritten, families, marks, passed: Vec::new() },
+        )
+    }
+
+    fn keep(&mut self, version: Version, at: Snapshot, sighting: Sighting) -> Result<()> {
         self.held.add(2 * size_of::<Draft>() + sighting.bytes())?;
         self.drafts.push(Draft { owner: self.walked.len(), version, at, sighting });
         Ok(())
@@ -278,6 +336,14 @@ const TEXT_GROWTH: usize = 8;
 /// A relative's values of unknown meaning don't count, since nearly every family has one.
 fn counting(query: &SightingsQuery) -> &'static [Verdict] {
     if query.sought.is_some() { &[Verdict::Privileged] } else { &[Verdict::Privileged, Verdict::Unknown] }
+}
+
+fn is_in_scope(document: &Document, query: &SightingsQuery) -> bool {
+    query.scope.as_ref().is_none_or(|scope| scope.contains(document))
+}
+
+fn families_in_scope(document: &Document, query: &SightingsQuery) -> Vec<Family> {
+    if is_in_scope(document, query) { families_of(document, query) } else { Vec::new() }
 }
 
 fn families_of(document: &Document, query: &SightingsQuery) -> Vec<Family> {

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use tideline_model::objections::{Family, Relatives, SightingsQuery};
-use tideline_model::vocabulary::{families_named_after, is_imported_message};
+use tideline_model::vocabulary::{families_named_after, is_bare_number, is_family, is_imported_message};
 use tideline_model::{
-    DocId, Document, ErasedScope, Held, Kin, Pacer, Result, Snapshot, ValidatedAccessFilter,
+    AttributeKind, DocId, Document, ErasedScope, Held, Kin, Pacer, Result, Snapshot, ValidatedAccessFilter,
 };
 
 use super::{CHANGE_BYTES, READ_EFFORT, families_of};
@@ -82,9 +82,28 @@ impl<'a> Purges<'a> {
         let versions = purge::changes_to(segments, id.as_str(), &[Kind::Upsert, Kind::Erased], Snapshot(0))?;
         for (_, place, ordinal) in versions.into_iter().filter(|it| it.0 < last_purge) {
             pace.spend(READ_EFFORT).await;
-            self.add(&id, &self.view.scope_of_version(place, ordinal)?, vec![family.clone()], pace).await?;
+            if !(is_bare_number(&family.1) && self.had_own_family(&family.0, place, ordinal)?) {
+                self.add(&id, &self.view.scope_of_version(place, ordinal)?, vec![family.clone()], pace)
+                    .await?;
+            }
         }
         Ok(())
+    }
+
+    /// Whether a purged version surely had a value that names its whole family, as a parent's id doesn't. Hashes don't
+    /// say which attributes they are of, so there must be one for each.
+    fn had_own_family(&self, by: &str, place: u32, ordinal: u32) -> Result<bool> {
+        let (schema, segment) = (&self.query.schema, &self.view.all_segments()[place as usize]);
+        if !is_family(by, schema) || !Kin::is_kept(by) {
+            return Ok(false);
+        }
+        if segment.rows.is_upsert(ordinal) {
+            return Ok(segment.read_attributes(ordinal)?.attributes.contains_key(by));
+        }
+        let kept =
+            schema.attributes.iter().filter(|it| *it.1 == AttributeKind::Keyword && Kin::is_kept(it.0));
+        let kin = segment.row_reader().tombstone(ordinal)?.and_then(|it| it.kin());
+        Ok(kin.is_some_and(|it| it.len() == kept.count()))
     }
 
     /// Only this takes time by the purges, and only for those of the scope that have left no hash of a sought attribute.
@@ -105,12 +124,18 @@ impl<'a> Purges<'a> {
             else {
                 continue;
             };
-            let (id, scope) = (DocId::from(reader.id(ordinal)?), tombstone.scope());
+            let (id, has_kin, scope) =
+                (DocId::from(reader.id(ordinal)?), tombstone.kin().is_some(), tombstone.scope());
             let names = Vec::from_iter(families_named_after(id.as_str()));
             let named =
                 self.attributes.iter().flat_map(|&by| names.iter().map(|it| (by.clone(), it.to_string())));
             let named = Vec::from_iter(named.filter(|family| self.query.seeks(family)));
-            let is_untraced = named.is_empty() && !names.iter().any(|it| is_imported_message(it));
+            let is_named = |by: Option<&String>| {
+                named.iter().any(|it| by.is_none_or(|by| *by == it.0) && !is_bare_number(&it.1))
+            };
+            let are_kept_known = has_kin || is_named(None) || names.iter().any(|it| is_imported_message(it));
+            let is_known = |&by: &&String| if Kin::is_kept(by) { are_kept_known } else { is_named(Some(by)) };
+            let is_untraced = !self.attributes.iter().all(is_known);
             self.add(&id, &scope, named, pace).await?;
             if is_untraced
                 && self.found.untraced.len() < Relatives::MANY_UNTRACED

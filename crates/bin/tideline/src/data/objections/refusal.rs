@@ -127,7 +127,8 @@ impl Reason {
                 tally(&self.ids)
             ),
             Cause::NoFamilies => "--withhold-families doesn't find these documents' families: the scope, or a document that is \
-                withheld, has no value of an attribute that is named like a family. Name theirs with --families"
+                withheld, has no value of an attribute that is named like a family. Name theirs with --families, or use --withhold \
+                if they have none"
                 .to_owned(),
             Cause::TellingReceipts => "the receipts would tell of documents that are kept back: they hold the search's words or \
                 vector, and statistics of all documents. Give --receipts FILE in a place that you won't hand over. \

@@ -1,0 +1,13 @@
+# `--withhold-families` was refused in a matter of loose files
+
+**How it showed.** It asked for a `--families` attribute that didn't exist.
+
+**Found by** a model that tested [the one judge](../../one-judge.md).
+
+**Cause.** Any scope without a family was taken for one whose families are in another attribute.
+
+**Fix.** It is refused only if a withheld document shares a keyword with one that is not withheld, and the attribute isn't named like a custodian, a file type or the like. The data alone can't tell those from a family.
+
+**Test.** `test_families_can_be_withheld_in_a_matter_that_has_none` in `tests/test_hand_overs.py`.
+
+**Cost.** One search for each such attribute, in scopes without families. A shared `volume` is still refused, and the refusal now names `--withhold`.

@@ -1,0 +1,13 @@
+# One write that marked a message and took it away freed its family
+
+**How it showed.** An overlay set `matter=quarantine` and `privileged=true`, or a marked slip sheet had no family. The attachment was exported.
+
+**Found by** a model that tested [the one judge](../../one-judge.md).
+
+**Cause.** An ended version was judged without its successor's marks.
+
+**Fix.** The marks of the write that takes a document out of a family count for that family. It stays open for a key that may not see the new version, since an objection would tell it of the mark.
+
+**Test.** `test_a_write_that_marks_a_message_and_takes_it_away_keeps_its_family_back` in `tests/test_hand_overs.py`.
+
+**Cost.** No more is read.

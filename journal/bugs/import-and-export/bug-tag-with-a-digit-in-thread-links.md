@@ -1,0 +1,13 @@
+# A tag with a digit in `thread_links` stopped no export
+
+**How it showed.** The console of 0.9.0 had saved `Privileged 2nd pass` there.
+
+**Found by** a model that tested [the one judge](../../one-judge.md).
+
+**Cause.** Any value with a digit was taken for a Message-ID.
+
+**Fix.** Without an `@`, it must also have no space.
+
+**Test.** `test_a_tag_of_privilege_in_thread_links_stops_an_export` in `tests/test_hand_overs.py`.
+
+**Cost.** None. A tag such as `Priv2` still passes for a Message-ID.
