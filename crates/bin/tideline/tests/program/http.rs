@@ -114,8 +114,11 @@ async fn a_purge_goes_on_to_its_end_when_its_client_hangs_up() {
     let record = Record::create(&client, "cases", Adversary::new(2).schema(), 1, 2).await;
     record.verify(&client, &Search::top(10, Ranking::Listing)).await;
     cluster.pause(1);
-    let outcome = client.clone().with_timeout(Duration::from_secs(1)).purge("cases", &["a".into()]).await;
-    assert!(matches!(outcome, Err(Failure::NoAnswer(_))), "{outcome:?}");
+    // Our client would first ask for the position, and send nothing without an answer.
+    let http = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    let purge = http.post(format!("{}/v1/collections/cases/purge", cluster.nodes()[0].url));
+    let outcome = purge.body(r#"{"ids": ["a"]}"#).timeout(Duration::from_secs(1)).send().await;
+    assert!(outcome.as_ref().is_err_and(reqwest::Error::is_timeout), "{outcome:?}");
     cluster.resume(1);
     let has_landed =
         || async { (client.collection("cases").await.ok()?.last_purge > record.latest()).then_some(()) };

@@ -201,13 +201,13 @@ async fn the_certificate_of_a_removed_node_gets_nothing_of_the_log() {
         answered
     };
     let is_heard =
-        || async { (answered(1).await == [[true; 2]; 9]).then(|| replies.lock().unwrap().try_recv().ok())? };
+        || async { (answered(1).await == [[true; 2]; 8]).then(|| replies.lock().unwrap().try_recv().ok())? };
     eventually("answers to a member", is_heard).await;
 
     secure.ok(&secure.root, "DELETE /v1/cluster/nodes/n4", json!({})).await;
     // The second frame is sent once n1 surely knows of the removal.
     for number in [1, 666] {
-        eventually("refusals", || async { (answered(number).await == [[false; 2]; 9]).then_some(()) }).await;
+        eventually("refusals", || async { (answered(number).await == [[false; 2]; 8]).then_some(()) }).await;
     }
     assert!(std::iter::from_fn(|| replies.lock().unwrap().try_recv().ok()).all(|number| number != 666));
     let poll = || async { decode(&network.call(to, Service::Log, encode(&follow), TIMEOUT).await.ok()?) };
