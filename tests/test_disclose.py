@@ -407,7 +407,8 @@ def test_the_list_of_signers_confirms_an_old_backup_without_listing_every_write(
 def test_an_export_is_checked_against_its_signed_list(firm, name):
     odd = [{"id": "=odd\r\nid þ", "text": "\ufeff'=1 price\r\n"}, {"id": "no text"}]
     firm.write(upsert=[*odd, *({"id": f"many{n}", "text": f"text{n}"} for n in range(1100))])
-    firm.cluster.run("export", firm.name, *firm.harmless, "-o", name)
+    changes = ["--accept-changes"] if name == "hits.dat" else []
+    firm.cluster.run("export", firm.name, *firm.harmless, *changes, "-o", name)
     Path("signers.json").write_text(firm.cluster.run("signers"))
     assert_verdict(name, 0, "exactly the 1215 documents")
     signed = Path(f"{name}.signed.jsonl")

@@ -315,7 +315,8 @@ def test_an_older_collections_matters_can_be_disclosed_after_the_upgrade():
         receipts += firm.receipts(REQUESTS[:2])
         refusal = cluster.refuse(*firm.disclosing(receipts, "--accept", "--with-attributes", "tags")[1])
         doubts = [it.strip() for it in refusal.splitlines() if it.strip().startswith("receipt ")]
-        assert doubts == ['receipt 2, 4: a vector that may be that of a purged document, such as "A011"']
+        doubt = 'receipt 2, 4: a vector that may be that of a purged document, such as "A011"'
+        assert doubts == [f"{doubt}, unless you name those in --unrelated"]
         package = firm.disclose(receipts, "--accept-contents", "--with-attributes", "tags")
         assert_verdict(package, 4, "with 10 withheld")
         assert_verdict(firm.disclose(firm.receipts(REQUESTS[:1], scope="matter99")), 0)

@@ -132,7 +132,7 @@ mod tests {
 
     #[test]
     fn the_candidates_are_trimmed_to_the_limit_once_they_are_more_than_twice_as_many() {
-        let mut top = SortedTop::default();
+        let mut top = SortedTop::within(&Room::without_limit());
         let held = (1..=8).rev().map(|value| {
             offer(&mut top, 3, &[value]);
             top.found.len()
@@ -146,7 +146,7 @@ mod tests {
     fn a_job_fails_only_if_its_first_candidates_alone_take_too_many_bytes() {
         let half = vec![0; Value::MAX_RETURNED_BYTES / 2];
         for (limit, is_too_large) in [(2, false), (3, true)] {
-            let mut top = SortedTop::default();
+            let mut top = SortedTop::within(&Room::without_limit());
             (0..3).for_each(|_| offer(&mut top, limit, &half));
             assert_eq!((top.found.len(), top.is_too_large), (limit, is_too_large));
         }
