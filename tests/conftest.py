@@ -13,6 +13,7 @@ from support import ROOT, SCHEMA, Cluster, corpus
 TIMED = {
     "test_freed_memory",
     "test_hang_ups",
+    "test_history_memory",
     "test_slow_links",
     "test_strangers_and_audit",
     "test_tutorial",

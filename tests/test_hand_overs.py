@@ -1,209 +1,94 @@
-"""What an export or a package hands over after purges, moves and redactions."""
-
-import json
-from pathlib import Path
+"""Two groups of which one can patch a document into the other's filter."""
 
 import pytest
 
-from known_issues import KNOWN_ISSUE, promise
-from support import PROGRAM, TIMEOUT_S, Cluster
-from test_disclose import Firm, all_bytes
-from test_export_safety import collection_of, refusal
-from test_import_ordinary_files import Importer, save
-from test_import_purged_mail import message
-from test_import_removed_mail import LAY
-from test_sign_on import mark, send
-from test_waivers import FIND, purge, volume
+import tideline
+from providers import StandIn
+from support import PROGRAM, Cluster, eventually
+from test_sign_on import FIRST_LEVEL, UNMARKED, make_mail, mark, own_firm  # noqa: F401
+
+HOT = {"eq": {"tags": "hot"}}
 
 
-def imported(cluster, content=None, *flags, file="lay.eml"):
-    """The collection, and the ids of the message and its attachment."""
-    into = Importer(cluster)
-    ids = sorted(into.read(file, content or message("secret"), LAY, *flags))
-    return cluster.client().collection(into.name), ids
+def tag_and_mark(mail, client):
+    client.collection("mail").write(patch=[{"id": "m1-000", "add": {"tags": ["hot"]}}])
+    mark(mail, "m1-000")
 
 
-def attempt(cluster, *words):
-    """The command may refuse."""
-    return cluster.spawn(*words).communicate(timeout=TIMEOUT_S)
+def test_a_persons_own_tag_does_not_keep_a_privileged_document_readable(own_firm):  # noqa: F811
+    cluster, provider = own_firm
+    mail, admin = make_mail(cluster), cluster.client()
+    admin.set_grant("first", **FIRST_LEVEL)
+    with pytest.raises(tideline.Conflict, match='"tags".*receives_from'):
+        admin.set_grant("second", role="read", filter=HOT)
+    admin.set_grant("second", role="read", filter={"and": [HOT, UNMARKED]})
+    ada = cluster.client(key=provider.token("first", "second"))
+    tag_and_mark(mail, ada)
+    second = ada.as_group("second").collection("mail")
+    assert second.search(text="memo").hits == []
+
+    admin.set_grant("second", role="read", filter=HOT, receives_from=["first"])
+    assert [hit.id for hit in second.search(text="memo").hits] == ["m1-000"]
+    assert [it.get("receives_from") for it in admin.grants() if it["name"] == "second"] == [["first"]]
+    with pytest.raises(tideline.Conflict, match="receives_from"):
+        admin.set_grant("third", **FIRST_LEVEL)
+    answer = cluster.http.put(f"{cluster.urls[0]}/v1/keys/k", json={"role": "read", "receives_from": ["a"]})
+    assert answer.status_code == 400
 
 
-def handed_over(cluster, cases, *flags):
-    """The texts of an export by their ids, and none if it is refused."""
-    Path("out.jsonl").unlink(missing_ok=True)
-    attempt(cluster, "export", cases.name, *flags, "-o", "out.jsonl")
-    lines = Path("out.jsonl").read_text().splitlines() if Path("out.jsonl").exists() else []
-    return {it["id"]: it["text"] for it in map(json.loads, lines)}
+def test_only_a_pair_that_can_hand_a_document_over_is_refused(own_firm):  # noqa: F811
+    admin = own_firm[0].client()
+    make_mail(own_firm[0])
+    m1, m2, junk = {"eq": {"matter": "m1"}}, {"eq": {"matter": "m2"}}, {"eq": {"tags": "junk"}}
+    hot, writer = {"role": "read", "filter": HOT}, {"role": "write"}
+    in_m1 = FIRST_LEVEL | {"filter": {"and": [m1, UNMARKED]}}
+    safe = [
+        (FIRST_LEVEL | {"filter": None}, hot),
+        (FIRST_LEVEL | {"may_patch": ["privileged"]}, hot),
+        (FIRST_LEVEL | {"scopes": ["m1"]}, hot | {"scopes": ["m2"]}),
+        (FIRST_LEVEL | {"collections": ["mail"]}, hot | {"collections": ["other"]}),
+        (in_m1, FIRST_LEVEL | {"filter": {"and": [m2, UNMARKED]}}),
+        (writer | {"filter": m1}, writer | {"filter": m2}),
+    ]
+    unsafe = [
+        (FIRST_LEVEL, {"role": "read", "filter": {"eq": {"privileged": True}}}),
+        (FIRST_LEVEL, {"role": "read", "filter": {"or": [HOT, UNMARKED]}}),
+        (FIRST_LEVEL | {"scopes": ["m1", "m2"]}, hot | {"scopes": ["m2"]}),
+        (in_m1 | {"may_patch": ["matter"]}, {"role": "read", "filter": m2}),
+        (writer | {"filter": junk}, hot),
+    ]
+
+    def is_refused(first, second):
+        admin.set_grant("a", **first)
+        try:
+            admin.set_grant("b", **second)
+        except tideline.Conflict:
+            return True
+        admin.revoke_grant("b")
+        return False
+
+    for pairs, expected in (safe, False), (unsafe, True):
+        assert [(is_refused(a, b), is_refused(b, a)) for a, b in pairs] == [(expected, expected)] * len(pairs)
 
 
-def test_a_purge_frees_no_thread_that_its_mark_had_withheld(cluster):
-    cases, [advice] = imported(cluster, "From: a@x.com\nMessage-ID: <advice@x>\n\nThe secret\n")
-    reply = "From: b@x.com\nMessage-ID: <reply@x>\nReferences: <advice@x>\n\nThanks\n> The secret\n"
-    cluster.run("import", cases.name, save("reply.eml", reply), LAY)
-    cases.add_attributes({"privileged": "boolean"})
-    cases.write([{"id": "other", "privileged": True}])
-    mark(cases, advice)
-    flags = ["--match=thanks", "--families=thread", "--withhold-families=privileged=true"]
-    assert not handed_over(cluster, cases, *flags)
-    purge(cases, advice)
-    promise(not (left := handed_over(cluster, cases, *flags)), left)
-
-
-def numbered(cluster):
-    """Families have numbers of their own. The privileged 2 belongs to 1, and 3 is alone in the family 2."""
-    cases = cluster.client().create_collection(
-        Importer(cluster).name, attributes={"family_id": "keyword", "privileged": "boolean"}
-    )
-    cases.write({"id": id, "family_id": family, "text": f"text{id}"} for id, family in ["11", "21", "32"])
-    mark(cases, "2")
-    purge(cases, "2")
-    return cases
-
-
-def test_a_purge_by_the_previous_release_frees_no_family_because_another_has_its_number(previous, tmp_path):
-    with Cluster(tmp_path / "cluster", nodes=1, program=previous) as cluster:
-        cases, control = numbered(cluster), numbered(cluster)
-        control.write(patch=[{"id": "3", "set": {"family_id": "7"}}])
-        cluster.install(0, PROGRAM)
-        cluster.wait_until_ready()
-        assert "--unrelated '2'" in refusal(cluster, control, "--match=text1")
-        promise(not (left := handed_over(cluster, cases, "--match=text1")), left)
-
-
-def test_a_purge_stops_no_family_that_merely_has_its_number(cluster):
-    cases = numbered(cluster)
-    assert "--released '2'" in refusal(cluster, cases, "--match=text1")
-    promise(list(handed_over(cluster, cases, "--match=text3")) == ["3"], "the family 2 is kept back")
-
-
-@pytest.mark.parametrize("is_flagged_first", [False, True], ids=["control", "flagged first"])
-@pytest.mark.parametrize("command", ["export", "disclose"])
-def test_waiving_a_redaction_hands_over_no_text_that_was_only_flagged_for_it(
-    cluster, command, is_flagged_first
-):
-    cases, waiver = volume(cluster, redacted="boolean"), "--not-privileged=redacted=true"
-    firm = Firm(cluster, cases.name)
-    cases.write(patch=[{"id": "b", "set": {"redacted": is_flagged_first}}])
-    then, receipts = cases.describe()["snapshot"], firm.receipts([("search", {"text": "list"})])
-    cases.write([{"id": "b", "text": "annex", "matter": "acme", "family": "F-1", "redacted": True}])
-    if command == "export":
-        left = str(handed_over(cluster, cases, *FIND, waiver, f"--snapshot={then}")).encode()
-    else:
-        left = all_bytes(firm.disclose(receipts, waiver))
-    promise(b"secretword" not in left, "the text from before the redaction has left")
-
-
-@pytest.mark.parametrize("is_marked_first", [True, False], ids=["control", "at once"])
-@pytest.mark.parametrize("how", ["move", "slip sheet"])
-def test_a_write_that_marks_a_message_and_takes_it_away_keeps_its_family_back(cluster, how, is_marked_first):
-    cases = volume(cluster)
-    if is_marked_first:
-        mark(cases, "a")
-    if how == "move":
-        cases.upload([{"id": "a", "matter": "quarantine", "privileged": True}], replace=True, move=True)
-    else:
-        cases.write([{"id": "a", "matter": "acme", "text": "Withheld", "privileged": True}])
-    promise(not (left := handed_over(cluster, cases, *FIND)), left)
-
-
-@pytest.mark.parametrize("text", ["Scanned advice", ""], ids=["control", "no text"])
-def test_a_mark_that_was_taken_back_keeps_no_family_back_after_an_overlay(cluster, text):
-    cases = volume(cluster, privileged="boolean", begbates="keyword")
-    cases.write([{"id": "a", "matter": "acme", "family": "F-1", "text": text}])
-    mark(cases, "a")
-    cluster.run(
-        "import", cases.name, save("overlay.csv", "id,matter,begbates\na,acme,P1\n"), "--replace", "--no-text"
-    )
-    cases.write(patch=[{"id": "a", "set": {"privileged": False}}])
-    mark(cases, "c")
-    left = handed_over(cluster, cases, "--scope=acme", "--withhold-families=privileged=true")
-    promise(sorted(left) == ["a", "b"], left)
-
-
-@pytest.mark.parametrize("tag", ["Privileged", "Privileged 2nd pass"], ids=["control", "digit"])
-def test_a_tag_of_privilege_in_thread_links_stops_an_export(cluster, tag):
-    cases, [id] = imported(cluster, "From: a@x.com\nReferences: <a@x> <b@x>\n\nThe secret\n")
-    cases.write(patch=[{"id": id, "add": {"thread_links": [tag]}}])
-    promise(not (left := handed_over(cluster, cases)), left)
-
-
-@pytest.mark.parametrize("family", [{"family": "y"}, {}], ids=["control", "loose files"])
-def test_families_can_be_withheld_in_a_matter_that_has_none(cluster, family):
-    cases = volume(cluster)
-    cases.write([{"id": "x", "matter": "bolt", "privileged": True}, {"id": "y", "matter": "bolt"} | family])
-    left = handed_over(cluster, cases, "--scope=bolt", "--withhold-families=privileged=true")
-    promise(list(left) == ["y"], "the export was refused")
-
-
-def test_loose_files_of_one_custodian_are_no_family(cluster):
-    kinds = dict.fromkeys(["family", "custodian", "begbates"], "keyword") | {"privileged": "boolean"}
-    cases = collection_of(cluster, kinds, *({"custodian": "lay", "begbates": it} for it in ["P1", "P2"]))
-    mark(cases, "a")
-    assert list(handed_over(cluster, cases, "--withhold-families=privileged=true")) == ["b"]
-
-
-def test_a_slip_sheet_without_text_frees_no_family_of_a_document_without_text(cluster):
-    cases, blank = volume(cluster), {"id": "a", "matter": "acme", "family": "F-1"}
-    cases.write([blank | {"privileged": True}])
-    cases.write([blank])
-    assert "--released 'a'" in refusal(cluster, cases, *FIND)
-
-
-def test_a_purged_parent_stops_its_children_although_it_had_a_parent_itself(cluster):
-    cases = cluster.client().create_collection(Importer(cluster).name, attributes={"parent_id": "keyword"})
-    cases.write({"id": id, "parent_id": parent} for id, parent in ["21", "32"])
-    purge(cases, "2")
-    assert "--released '2'" in refusal(cluster, cases, "--families=parent_id")
-
-
-def test_the_attachment_of_a_purged_message_does_not_trace_its_thread(cluster):
-    cases, [advice, _] = imported(cluster)
-    cluster.run("import", cases.name, save("other.eml", "From: b@x.com\nMessage-ID: <o@x>\n\nThanks\n"), LAY)
-    purge(cases, advice)
-    assert f"--unrelated '{advice}'" in refusal(cluster, cases, "--match=thanks", "--families=thread")
-    assert len(handed_over(cluster, cases, "--match=thanks")) == 1
-
-
-def test_a_redacted_text_stays_waived_after_an_overlay_but_not_after_a_second_redaction(cluster):
-    cases, waiver = volume(cluster, redacted="boolean"), "--not-privileged=redacted=true"
-    redacted = {"id": "b", "text": "annex secret", "matter": "acme", "family": "F-1", "redacted": True}
-    flags = [*FIND, waiver, f"--snapshot={cases.write([redacted])}"]
-    cases.write([redacted])
-    assert list(handed_over(cluster, cases, *flags)) == ["b"]
-    cases.write([redacted | {"text": "annex"}])
-    assert "b has come under" in refusal(cluster, cases, *flags)
-
-
-def test_the_family_of_a_message_that_was_marked_and_moved_at_once_can_be_withheld_or_released(cluster):
-    cases = volume(cluster)
-    cases.upload([{"id": "a", "matter": "quarantine", "privileged": True}], replace=True, move=True)
-    assert list(handed_over(cluster, cases, "--scope=acme", "--withhold-families=privileged=true")) == ["c"]
-    assert list(handed_over(cluster, cases, *FIND, "--released=a")) == ["b"]
-
-
-@KNOWN_ISSUE
-def test_a_write_that_marks_a_message_and_moves_it_out_of_a_keys_scopes_keeps_its_family_back(cluster):
-    cases = volume(cluster)
-    key = cluster.new_key(cases.name, role="read", collections=[cases.name], scopes=["acme"])
-    assert list(handed_over(cluster, cases, *FIND, f"--key={key}")) == ["b"]
-    cases.upload([{"id": "a", "matter": "quarantine", "privileged": True}], replace=True, move=True)
-    promise(not (left := handed_over(cluster, cases, *FIND, f"--key={key}")), left)
-
-
-@KNOWN_ISSUE
-def test_a_purge_stops_no_family_with_its_number_if_it_lacked_a_message_id(cluster):
-    cases = numbered(cluster)
-    cases.add_attributes({"message_id": "keyword"})
-    promise(list(handed_over(cluster, cases, "--match=text3")) == ["3"], "the family 2 is kept back")
-
-
-def test_a_mark_reaches_no_family_through_an_attribute_in_not_families(cluster):
-    def causes(**more):
-        request = {"scope": "acme", "ids": ["b"]} | more
-        answer = send(cluster, cluster.key, f"POST /v1/collections/{cases.name}/objections", request)
-        return [it["cause"] for it in answer.json()["objections"]]
-
-    cases = volume(cluster)
-    mark(cases, "a")
-    assert causes() == causes(not_families=["tags"]) == ["marked_relative"]
-    assert causes(not_families=["family"]) == []
+def test_a_pair_from_before_the_upgrade_waits_for_the_admin(release_0_8, tmp_path, monkeypatch):
+    with StandIn() as provider:
+        monkeypatch.setenv("TIDELINE_OIDC_ISSUER", provider.url)
+        monkeypatch.setenv("TIDELINE_OIDC_AUDIENCES", "tideline")
+        with Cluster(tmp_path / "cluster", nodes=1, program=release_0_8) as cluster:
+            mail, admin = make_mail(cluster), cluster.client()
+            admin.set_grant("first", **FIRST_LEVEL)
+            admin.set_grant("second", role="read", filter=HOT)
+            ada = cluster.client(key=provider.token("first", "second"))
+            tag_and_mark(mail, ada)
+            cluster.install(0, PROGRAM)
+            cluster.wait_until_ready()
+            status = f"{cluster.urls[0]}/v1/cluster"
+            eventually("the new version", lambda: cluster.http.get(status).json()["version"] > 6)
+            second = ada.as_group("second").collection("mail")
+            with pytest.raises(tideline.Forbidden, match="receives_from"):
+                second.search()
+            assert ada.as_group("first").collection("mail").search().hits
+            assert cluster.client(key=provider.token("second", sub="bob")).collection("mail").search().hits
+            admin.set_grant("second", role="read", filter=HOT, receives_from=["*"])
+            assert second.search().hits

@@ -24,7 +24,9 @@ def test_the_readme_lists_just_the_tests_that_are_expected_to_fail():
     rust = "".join(
         path.read_text() for folder in ("crates", "testing") for path in ROOT.glob(f"{folder}/**/*.rs")
     )
-    marked = re.findall(r"(?s)(?:^@|\n@|marks=)(?:KNOWN_ISSUE|pytest.mark.xfail).*?\ndef (\w+)\(", python)
+    marked = re.findall(
+        r"(?s)(?:\n@KNOWN_ISSUE|\n@pytest.mark.xfail|(?<!def )\bknown\().*?\ndef (\w+)\(", python
+    )
     marked += re.findall(r"(?s)(?:/// A known issue|should_panic[^\n]*a known issue).*?fn (\w+)\(", rust)
     assert set(marked) <= listed
     assert listed <= set(re.findall(r"(?:fn|def) (\w+)\(", python + rust))

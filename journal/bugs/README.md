@@ -472,6 +472,19 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [An upload went on in a new collection of the same name](import-and-export/bug-upload-goes-on-in-a-namesake.md)
 - [UTF-8 under an older label was garbled unmarked](import-and-export/bug-utf-8-under-an-older-label.md)
 - [One vector of NaN stopped an import for good](import-and-export/bug-vector-of-nulls-stops-an-import.md)
+- [Bringing deleted mail back undid its redaction](import-and-export/bug-bringing-back-undoes-a-redaction.md)
+- [A waiver handed over a text that was only flagged for redaction](import-and-export/bug-flagged-before-it-was-redacted.md)
+- [A forward brought parts of a purged message back](import-and-export/bug-forward-brings-purged-parts-back.md)
+- [`--withhold-families` was refused in a matter of loose files](import-and-export/bug-loose-files-need-a-family.md)
+- [One write that marked a message and took it away freed its family](import-and-export/bug-marked-and-moved-at-once.md)
+- [A purged Message-ID didn't count between load files and mailboxes](import-and-export/bug-message-id-of-a-load-file.md)
+- [A purged document's number was taken for its family's](import-and-export/bug-number-taken-for-a-family.md)
+- [A cleared mark kept a family back, if its document had no text](import-and-export/bug-overlay-keeps-a-cleared-mark.md)
+- [A purge freed a thread that its mark had withheld](import-and-export/bug-purge-frees-a-thread.md)
+- [A purged attachment came back under another number](import-and-export/bug-purged-attachment-under-another-number.md)
+- [A replacing load wrote purged mail over its slip sheet](import-and-export/bug-replacing-load-refills-a-slip-sheet.md)
+- [Replacing mail restored a redacted source](import-and-export/bug-replacing-mail-restores-a-source.md)
+- [A tag with a digit in `thread_links` stopped no export](import-and-export/bug-tag-with-a-digit-in-thread-links.md)
 
 ## Archives, receipts and purges
 

@@ -8,6 +8,6 @@
 
 **Fix.** The shards say whether a marked document has another text by now. If so, no waiver of a redaction covers the earlier text.
 
-**Test.** `test_waiving_a_redaction_hands_over_no_text_that_was_only_flagged_for_it` in `tests/test_hand_overs.py`.
+**Test.** `test_waiving_a_redaction_hands_over_no_text_that_was_only_flagged_for_it` in `tests/test_exports_after_changes.py`.
 
 **Cost.** Two texts are read for each marked document that has been written again since the snapshot. This was not timed.

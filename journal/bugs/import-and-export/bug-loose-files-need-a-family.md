@@ -8,6 +8,6 @@
 
 **Fix.** It is refused only if a withheld document shares a keyword with one that is not withheld, and the attribute isn't named like a custodian, a file type or the like. The data alone can't tell those from a family.
 
-**Test.** `test_families_can_be_withheld_in_a_matter_that_has_none` in `tests/test_hand_overs.py`.
+**Test.** `test_families_can_be_withheld_in_a_matter_that_has_none` in `tests/test_exports_after_changes.py`.
 
 **Cost.** One search for each such attribute, in scopes without families. A shared `volume` is still refused, and the refusal now names `--withhold`.

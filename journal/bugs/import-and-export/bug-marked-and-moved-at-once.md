@@ -8,6 +8,6 @@
 
 **Fix.** The marks of the write that takes a document out of a family count for that family. It stays open for a key that may not see the new version, since an objection would tell it of the mark.
 
-**Test.** `test_a_write_that_marks_a_message_and_takes_it_away_keeps_its_family_back` in `tests/test_hand_overs.py`.
+**Test.** `test_a_write_that_marks_a_message_and_takes_it_away_keeps_its_family_back` in `tests/test_exports_after_changes.py`.
 
 **Cost.** No more is read.

@@ -8,6 +8,6 @@
 
 **Fix.** They count as the same if the next version drops no attribute, as with an overlay.
 
-**Test.** `test_a_mark_that_was_taken_back_keeps_no_family_back_after_an_overlay` in `tests/test_hand_overs.py`.
+**Test.** `test_a_mark_that_was_taken_back_keeps_no_family_back_after_an_overlay` in `tests/test_exports_after_changes.py`.
 
 **Cost.** A write that clears such a mark by leaving it out still needs `--released`.

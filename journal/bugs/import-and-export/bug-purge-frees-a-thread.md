@@ -8,6 +8,6 @@
 
 **Fix.** An attribute that leaves no hash is traced only by a name in that same attribute.
 
-**Test.** `test_a_purge_frees_no_thread_that_its_mark_had_withheld` in `tests/test_hand_overs.py`.
+**Test.** `test_a_purge_frees_no_thread_that_its_mark_had_withheld` in `tests/test_exports_after_changes.py`.
 
 **Cost.** `--families thread` needs `--unrelated` after a purge in the scope, as the manual says.

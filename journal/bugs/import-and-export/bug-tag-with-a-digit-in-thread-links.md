@@ -8,6 +8,6 @@
 
 **Fix.** Without an `@`, it must also have no space.
 
-**Test.** `test_a_tag_of_privilege_in_thread_links_stops_an_export` in `tests/test_hand_overs.py`.
+**Test.** `test_a_tag_of_privilege_in_thread_links_stops_an_export` in `tests/test_exports_after_changes.py`.
 
 **Cost.** None. A tag such as `Priv2` still passes for a Message-ID.
