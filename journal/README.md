@@ -264,6 +264,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Conditional writes while nodes fail](conditional-writes-under-faults.md): racing writers on real processes.
 - [Quicker checks, and a smaller program](quicker-checks.md): stages side by side, and a profile that lost speed.
 - [A quick CI](a-quick-ci.md): all stages side by side, and the timed tests on cores of their own.
+- [Checks of the first cures for 0.10.0](checks-of-the-first-cures-for-0-10.md): what testers found and left, and tests that became weaker.
 
 ## Measuring
 

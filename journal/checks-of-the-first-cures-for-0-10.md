@@ -1,0 +1,76 @@
+# Checks of the first cures for 0.10.0
+
+Three models tested 0.9.0 while others cured its known bugs, and found 34 more, two of them twice. Two further models then read the cures and found 21 ways round them within half an hour.
+So a rule with a test of its whole family still needs a reader who didn't write it. [The README](../README.md#known-issues) has what is open.
+
+## On 0.9.0
+
+| part | what held |
+|---|---|
+| The core | Six recorded runs on 3 to 34 nodes, with tokens, closings over HTTP and delayed packets: 47,713 requests and 16,884 checked answers. 106 forces under load. 7,528 vector searches with AMX, 2,121 of them for the top 10,000, equalled a brute force. |
+| Clients | 42 faults of nodes and about 1,090 of the network lost or doubled none of about 11,900 changes. |
+| The operator's tools | 32 forces and 64 salvages equalled a model. 120 steps of changes to the members lost no write. |
+
+## On the cures
+
+The outside checks ran on `16bbe3f2`, before the last cures. All five conformance checks and the eight of limits passed. Of 192 scripts of earlier bugs, 182 held, eight did as on 0.9.0, and two met an intended refusal.
+
+Three new refusals meet programs that 0.9.0 served: `open_only` at a snapshot from before a closing, a closing during a split by hand, and a drop before the backup of a purge.
+
+The two readers compared the changed tests with the old ones. These are weaker and were not mended:
+
+- The test of how often a manifest is read doesn't count listings, and that of an earlier release's drop compares JSON in place of bytes.
+- `Case.drop()` always overrides the new guard of drops, which has tests of its own.
+- The recorded check raises alarms at two intended refusals: `open_only` after a closing, and a write dated before a scope's purge. A copy that excused them excused too much, so it is not kept.
+
+Nobody but their author read the changes to the tests of upgrades, of a provider's outage, of a purge whose client hangs up, and of `salvage`'s flags. The cures for memory, backlogs and `salvage` have had no tester.
+
+## Leads
+
+- A mirror that never deletes serves a stale, higher record after its source was put back.
+- On a store without deletion, plain records of keys stay after `--recipient`.
+- A closing's step that is retried after a node's death keeps its date, and may end as `outcome_unknown`.
+- After a lost answer, a drop and a new collection of that name, the Python client of 0.9.0 retries for minutes.
+- A tag such as `Priv2` in `thread_links` passes for a Message-ID.
+- `as_user(key=None)` acts with the service's own key, and a closing that outlasts its caller's token may never end.
+- A changed root hash on a node that was cut off may override a later replacement.
+- Only a test keeps unlimited rooms out of a node, and a reservation that was given no room fails beyond a small size.
+
+## Outside scripts whose staging changed
+
+All but the first met the archive's numbered records. A second reader found those as strict, by reading.
+
+```
+often_replaced_document_stops_every_export.py
+-        status, answer = nodes.call("POST", "cases/removed", {})
++        status, answer = nodes.call("POST", "cases/objections", {"ids": ["letter-0", "status-0"]})
+
+archive_of_an_empty_cluster_forgets_its_recipients.py
+-    files = [*(FOLDER / "evidence").glob("acme/*.bodies"), FOLDER / "evidence/.access"]
+-    plain = [file.name for file in files if not file.read_bytes().startswith(b"age-encryption.org/")]
++    files = [*(FOLDER / "evidence").glob("acme/*.bodies"), max((FOLDER / "evidence").glob(".access*"))]
++    plain = [file.name for file in files if not any(it.startswith(b"age-encryption.org/") for it in file.read_bytes().split(b"\n", 1))]
+
+s3_answer_to_the_manifest_is_lost.py
+-        if self.will_lose and request.command == "PUT" and request.path.endswith("manifest.json"):
++        if self.will_lose and request.command == "PUT" and request.path.rstrip("0123456789").endswith(("manifest.json", "manifest.json.")):
+
+unreadable_folder_is_left_out_in_silence.py
++    record = max(volume.path.glob("bolt/manifest.json*")).name
+-    place = volume.debug("imap /bolt/manifest.json" if IS_CONTROL else "imap /bolt")
++    place = volume.debug(f"imap /bolt/{record}" if IS_CONTROL else "imap /bolt")
+
+late_manifest_ruins_a_closed_matter.py
++import re
+-        if request.method == "PUT" and request.key.endswith("manifest.json") and not late:
++        if request.method == "PUT" and re.search(r"manifest\.json(\.\d{16})?$", request.key) and not late:
+
+refused_read_lets_a_revoked_key_through_a_promotion.py
+-        if request.method == "GET" and request.key.endswith(".access") and not refused and not IS_CONTROL:
++        if request.method == "GET" and re.search(r"\.access(\.\d{16})?$", request.key) and not refused and not IS_CONTROL:
++    assert refused or IS_CONTROL, "nothing was refused"
+
+purged_text_stays_in_archive.py
+-        shutil.rmtree(archive, ignore_errors=True)
++        shutil.rmtree(archive / "cases", ignore_errors=True)
+```
