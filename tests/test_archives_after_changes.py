@@ -1,8 +1,11 @@
 """Archives around an upgrade, a way back and a restore, and the holds that they keep."""
 
 import itertools
+import resource
+import secrets
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -35,7 +38,6 @@ def wait_for_version_8(cluster):
     eventually("version 8", lambda: "version 8" in cluster.run("status").splitlines()[0])
 
 
-@KNOWN_ISSUE
 def test_a_matter_that_was_closed_after_going_back_opens_after_the_upgrade(previous, tmp_path):
     with Cluster(tmp_path / "cluster", 3, previous) as cluster:
         case, backup = Case(cluster, shards=1), ["backup", "--archive", "archive"]
@@ -54,7 +56,6 @@ def test_a_matter_that_was_closed_after_going_back_opens_after_the_upgrade(previ
         promise(case.found() == ["a", "b", "c"], said)
 
 
-@KNOWN_ISSUE
 def test_a_closed_matter_of_0_9_is_moved_into_the_regular_archive(previous, tmp_path):
     with Cluster(tmp_path / "cluster", 1, previous) as cluster:
         case = Case(cluster, shards=1)
@@ -67,6 +68,26 @@ def test_a_closed_matter_of_0_9_is_moved_into_the_regular_archive(previous, tmp_
         shutil.copytree(Path("cold", case.name), case.folder, dirs_exist_ok=True)
         code, said = command(cluster, PROGRAM, "collection", "close", case.name, "--archive", "archive")
         promise(code == 0, said)
+        shutil.rmtree("cold")
+        cluster.run("backup", "--archive", "archive")
+        cluster.run("check-archive", "--archive", "archive")
+        cluster.run("collection", "open", case.name)
+        assert case.found() == ["a", "last"]
+
+
+def test_an_older_manifest_in_the_place_of_the_stub_does_not_count(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", 1, previous) as cluster:
+        case = Case(cluster, shards=1)
+        case.write("a")
+        must(cluster, previous, "backup", "--archive", "archive")
+        shutil.copytree(case.folder, "older")
+        install(cluster, PROGRAM, 0)
+        case.write("b")
+        cluster.run("backup", "--archive", "archive")
+        shutil.copytree("older", case.folder, dirs_exist_ok=True)
+    with Cluster(tmp_path / "other", 1) as other:
+        other.run("restore", "--archive", "archive")
+        assert Case(other, case.name).found() == ["a", "b"]
 
 
 @KNOWN_ISSUE
@@ -104,7 +125,6 @@ def test_the_way_back_has_the_closed_matters(previous, tmp_path):
         promise(found == ["a"], said)
 
 
-@KNOWN_ISSUE
 def test_a_second_site_goes_on_saving_its_own_keys_after_the_upgrade(previous, tmp_path):
     with (
         Cluster(tmp_path / "first", 1, previous) as first,
@@ -128,8 +148,9 @@ def test_a_second_site_goes_on_saving_its_own_keys_after_the_upgrade(previous, t
         promise(answer.status_code == 401, said)
 
 
-@KNOWN_ISSUE
-@pytest.mark.parametrize("past", ["an upgrade", "a restore", "another spelling"])
+@pytest.mark.parametrize(
+    "past", [*(pytest.param(it, marks=KNOWN_ISSUE) for it in ("an upgrade", "a restore")), "another spelling"]
+)
 def test_a_missing_mount_gets_no_plain_archive(previous, tmp_path, past):
     Path("key").write_text(SECRET_KEY)
     program = previous if past == "an upgrade" else PROGRAM
@@ -153,7 +174,6 @@ def test_a_missing_mount_gets_no_plain_archive(previous, tmp_path, past):
         promise("secret" not in case.archived_text(), said)
 
 
-@KNOWN_ISSUE
 def test_holds_that_were_once_released_are_placed_again_at_the_same_time(tmp_path):
     labels = [f"case-{number}" for number in range(16)]
     with Cluster(tmp_path / "cluster", 3) as cluster, ThreadPoolExecutor(16) as pool:
@@ -165,6 +185,18 @@ def test_holds_that_were_once_released_are_placed_again_at_the_same_time(tmp_pat
 
 
 @KNOWN_ISSUE
+def test_a_second_copy_of_a_placing_revives_no_hold_beside_another(own_cluster):
+    cluster, case = own_cluster, Case(own_cluster, shards=1)
+    position = cluster.http.get(f"{cluster.urls[0]}/v1/position").json()["position"]
+    for method, label in [("PUT", "case-1"), ("DELETE", "case-1"), ("PUT", "case-2")]:
+        case.ok(method, f"/holds/{label}")
+    copy = cluster.http.put(
+        f"{cluster.urls[0]}/v1/collections/{case.name}/holds/case-1",
+        headers={"Tideline-Position": str(position)},
+    )
+    promise(case.ok("GET", "")["holds"] == ["case-2"], copy.text)
+
+
 def test_an_opening_takes_the_holds_that_the_archive_has(tmp_path):
     with Cluster(tmp_path / "old", 1) as old, Cluster(tmp_path / "new", 1) as new:
         case = Case(old, shards=1)
@@ -176,3 +208,22 @@ def test_an_opening_takes_the_holds_that_the_archive_has(tmp_path):
         new.run("collection", "open", case.name)
         purge = Case(new, case.name).send("POST", "/purge", {"ids": ["a"]})
         promise(purge.status_code == 409, purge.text)
+
+
+def test_a_backup_that_fails_to_write_a_run_leaves_the_last_one(tmp_path):
+    with Cluster(tmp_path / "first", 1) as first, Cluster(tmp_path / "second", 1) as second:
+        case, backup = Case(first, shards=1), ["backup", "--archive", "archive"]
+        case.write("a")
+        first.run(*backup)
+        case.write("b", secrets.token_hex(100_000))
+        # Python ignores SIGXFSZ, and so the write of a file beyond the limit fails.
+        limit = partial(resource.setrlimit, resource.RLIMIT_FSIZE, (50_000, 50_000))
+        child = first.spawn(*backup, preexec_fn=limit, restore_signals=False)
+        _, errors = child.communicate(timeout=TIMEOUT_S)
+        assert child.returncode == 1 and "File too large" in errors, errors
+        second.run("restore", "--archive", "archive")
+        assert Case(second, case.name).found() == ["a"]
+        first.run(*backup)
+        second.run("collection", "drop", case.name, "--yes")
+        second.run("restore", "--archive", "archive")
+        assert Case(second, case.name).found() == ["a", "b"]

@@ -134,10 +134,25 @@ impl<'a> AccessBackup<'a> {
         let known = match header {
             None => None,
             Some(Some(header)) if header.is_signed_by(standing) => Some(AccessKnowledge::Own),
-            Some(_) if archive_owner != Some(Site::This) && self.has_followers().await? => {
+            Some(_)
+                if archive_owner != Some(Site::This)
+                    && self.followed().await?.iter().any(|it| self.archive.is_at(it)) =>
+            {
                 Some(AccessKnowledge::Followed)
             }
-            Some(header) => Some(knowledge_of(header, standing, archive_owner == Some(Site::This))),
+            Some(header) => Some(match knowledge_of(header, standing, archive_owner == Some(Site::This)) {
+                // A record of release 0.9.0 doesn't name its site, but the followed one has another archive.
+                AccessKnowledge::Followed
+                    if header.is_none()
+                        && standing.has_served_before_version_8
+                        && !self.followed().await?.is_empty() =>
+                {
+                    AccessKnowledge::Own
+                }
+                // No collection follows this archive, so no promotion could end the following.
+                AccessKnowledge::Followed if self.options.takes_over => AccessKnowledge::Partial,
+                known => known,
+            }),
         };
         match (decide_on_access(archive_owner, known, self.is_wanted, self.options.takes_over), owner) {
             (Verdict::Write | Verdict::TakeOver, _) => Ok(true),
@@ -151,9 +166,10 @@ impl<'a> AccessBackup<'a> {
         }
     }
 
-    async fn has_followers(&self) -> Result<bool> {
+    /// The archive of each collection that is a follower.
+    async fn followed(&self) -> Result<Vec<String>> {
         let all = repeat(self.nodes, |node| async move { node.collections().await }).await?;
-        Ok(all.iter().flat_map(|it| &it.follows).any(|it| self.archive.is_at(it)))
+        Ok(all.into_iter().filter_map(|it| it.follows).collect())
     }
 }
 

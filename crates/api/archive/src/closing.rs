@@ -18,7 +18,7 @@ use crate::folder::Locked;
 use crate::headroom::require_room_to_open;
 use crate::manifest::MANIFEST;
 use crate::ownership::Intent;
-use crate::plan::{Progress, describe, take_step};
+use crate::plan::{Progress, describe, site_of, take_step};
 use crate::reader::Reader;
 use crate::record::Standing;
 use crate::series::Overtaken;
@@ -154,7 +154,14 @@ pub async fn open(
 
 async fn open_from(nodes: &Failover, reader: &Reader, options: &RestoreOptions) -> Result<CollectionBody> {
     let (name, step) = (&reader.seal().collection, Step::Open { seal: Some(reader.seal().clone().into()) });
-    Taking { nodes, reader, ending: None, stays_closed: false, options }
+    // This cluster knows its own holds best, but the one that it has restored the collection from may have placed more.
+    let mut ending = reader.sound_ending().await?;
+    if let Some(closure) = ending.as_ref().and_then(|it| it.closure.as_ref())
+        && (closure.holds.is_empty() || closure.site == site_of(nodes).await?)
+    {
+        ending = None;
+    }
+    Taking { nodes, reader, ending: ending.as_ref(), stays_closed: false, options }
         .run(take_step(nodes, name, &step))
         .await?;
     let opened = describe(nodes, name).await?;

@@ -142,6 +142,14 @@ pub fn folders(folder: &Path) -> io::Result<Vec<String>> {
     Ok(folders.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect())
 }
 
+/// Resolves each `..`, but no later link, whose target may change or go with its mount.
+pub fn absolute(folder: &Path) -> io::Result<std::path::PathBuf> {
+    let whole = std::path::absolute(folder)?;
+    let head = whole.ancestors().find(|it| it.ends_with(".."));
+    let resolved = head.and_then(|it| Some(it.canonicalize().ok()?.join(whole.strip_prefix(it).ok()?)));
+    Ok(resolved.unwrap_or(whole))
+}
+
 /// Whether two paths lead to the same folder.
 pub fn are_one(one: &Path, other: &Path) -> bool {
     let id = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));

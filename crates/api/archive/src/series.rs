@@ -46,6 +46,10 @@ pub(crate) trait Shelf {
     async fn create(&self, suffix: &str, bytes: Bytes) -> Result<()>;
     async fn put_stub(&self) -> Result<()>;
     async fn delete(&self, suffix: &str) -> Result<()>;
+    /// Whether record 0 is sound, and by its content later than a numbered one.
+    fn is_later(&self, _unnumbered: &Newest, _numbered: &Newest) -> bool {
+        false
+    }
 }
 
 /// The end of a series, as of one look.
@@ -58,6 +62,8 @@ pub(crate) struct Newest {
     pub is_lost: bool,
     /// The highest number of any record or claim.
     highest: u64,
+    /// The number of the newest numbered record, which record 0 may have superseded.
+    listed: u64,
 }
 
 impl Newest {
@@ -88,6 +94,15 @@ impl Listing {
     /// It is 0 if no record has a number.
     pub fn newest(&self) -> u64 {
         self.files.iter().rfind(|(number, suffix)| *suffix == suffix_of(*number)).map_or(0, |it| it.0)
+    }
+
+    /// Whether something has taken the place of the stub that the newest record's writer left. That writer's claim goes
+    /// only after the stub has come.
+    fn has_lost_its_stub(&self) -> bool {
+        let claim = format!("{}-", suffix_of(self.newest()));
+        self.newest() > 0
+            && self.unnumbered_bytes.is_some_and(|it| it != STUB.len() as u64)
+            && !self.files.iter().any(|it| it.1.starts_with(&claim))
     }
 
     fn highest(&self) -> u64 {
@@ -122,7 +137,8 @@ pub(crate) async fn newest(shelf: &impl Shelf) -> Result<Newest> {
     let mut has_seen_stub = false;
     for _ in 0..MOST_TRIES {
         let listing = Listing::of(shelf).await?;
-        let found = Newest { number: listing.newest(), highest: listing.highest(), ..Newest::default() };
+        let number = listing.newest();
+        let found = Newest { number, highest: listing.highest(), listed: number, ..Newest::default() };
         if found.number == 0 && listing.unnumbered_bytes.is_none() {
             return Ok(found);
         }
@@ -130,7 +146,15 @@ pub(crate) async fn newest(shelf: &impl Shelf) -> Result<Newest> {
             // The first record may have come after the listing.
             Some(bytes) if bytes == STUB && !has_seen_stub => has_seen_stub = true,
             Some(bytes) if bytes == STUB => return Ok(Newest { is_lost: true, ..found }),
-            Some(bytes) => return Ok(Newest { bytes: Some(bytes.into()), ..found }),
+            Some(bytes) => {
+                let found = Newest { bytes: Some(bytes.into()), ..found };
+                if !listing.has_lost_its_stub() {
+                    return Ok(found);
+                }
+                // An earlier release has written here since, or its backup has been copied in.
+                let other = Newest { number: 0, bytes: shelf.get("").await?.map(Bytes::from), ..found };
+                return Ok(if shelf.is_later(&other, &found) { other } else { found });
+            }
             None => {}
         }
     }
@@ -163,6 +187,7 @@ pub(crate) async fn append(shelf: &impl Shelf, base: &Newest, bytes: Bytes) -> R
                 bytes: Some(bytes.clone()),
                 is_lost: false,
                 highest: number,
+                listed: number,
             })?;
             if listing.is_alone(number, &claim, true)? {
                 return clear_up(shelf, &listing, number).await.map(|()| last);
@@ -180,8 +205,8 @@ fn first_number() -> u64 {
 
 /// An earlier release replaces record 0 in place.
 async fn is_newest(shelf: &impl Shelf, listing: &Listing, last: &Newest) -> Result<bool> {
-    if listing.newest() != last.number || last.number > 0 {
-        return Ok(listing.newest() == last.number);
+    if listing.newest() != last.listed || last.number > 0 {
+        return Ok(listing.newest() == last.listed);
     }
     let found = if listing.unnumbered_bytes.is_some() { shelf.get("").await? } else { None };
     Ok(found.as_deref().filter(|&it| it != STUB) == last.bytes.as_deref())

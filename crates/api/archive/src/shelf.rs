@@ -8,6 +8,8 @@ use bytes::Bytes;
 use object_store::PutMode;
 use tokio::task::spawn_blocking;
 
+use crate::manifest::MANIFEST;
+use crate::reader::Reader;
 use crate::series::{self, Newest, Overtaken, STUB, Shelf};
 use crate::store::{Archive, path, put_in_folder};
 use crate::{folder, s3};
@@ -111,6 +113,14 @@ impl Shelf for Series<'_> {
 
     async fn put_stub(&self) -> Result<()> {
         self.archive.put(self.folder, self.name, Bytes::from_static(STUB)).await
+    }
+
+    fn is_later(&self, unnumbered: &Newest, numbered: &Newest) -> bool {
+        let age = |record| {
+            let reader = Reader::decode(self.archive, self.folder, record).ok()??;
+            Some((reader.stored_seal().last_write, reader.stored_seal().through))
+        };
+        self.name == MANIFEST && age(unnumbered).zip(age(numbered)).is_some_and(|(one, other)| one > other)
     }
 
     async fn delete(&self, suffix: &str) -> Result<()> {

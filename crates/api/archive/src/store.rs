@@ -220,7 +220,7 @@ impl Archive {
 
     /// The location as another process would name it.
     pub fn address(&self) -> Result<String> {
-        let folder = self.folder.as_ref().map(std::path::absolute).transpose()?;
+        let folder = self.folder.as_deref().map(folder::absolute).transpose()?;
         Ok(normalized(&folder.map_or_else(|| self.location.clone(), |it| it.display().to_string())))
     }
 

@@ -34,10 +34,10 @@ async fn an_encrypted_archive_is_extended_and_purged_without_its_key_and_read_on
             tempfile::tempdir().unwrap(),
             tideline_archive::Identities::read(&[folder.path().join("ours")]).unwrap(),
         );
-        for file in files_under(&archive.join("cases"))
-            .into_iter()
-            .filter(|file| !file.to_string_lossy().contains("/manifest.json"))
-        {
+        for file in files_under(&archive).into_iter().filter(|file| {
+            let name = file.file_name().unwrap().to_string_lossy();
+            !name.starts_with("manifest.json") && !name.starts_with(".archive")
+        }) {
             let bytes = key.decrypt(&std::fs::read(&file).unwrap()).unwrap();
             std::fs::write(plain.path().join(file.file_name().unwrap()), bytes).unwrap();
         }
