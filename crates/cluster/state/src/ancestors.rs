@@ -252,9 +252,13 @@ impl ClusterState {
         // The numbers in another cluster's seal say nothing about the writes of this one.
         let is_from_here = sealed_by.is_some_and(|key| self.signers.contains_key(key));
         let ancestors = namesakes.filter(|_| is_from_here).and_then(|it| it.as_of(origin.through));
+        let has_version_8 = self.version >= Version::V8;
         let collection = self.collection_mut(id);
         collection.lost = Some(Arc::new(lost));
-        collection.ancestors = ancestors.unwrap_or_default();
+        // A follower that was opened again has its older keys under its earlier ids, and no later backup sends them again.
+        if collection.is_restoring || collection.life.first_id.is_none() || !has_version_8 {
+            collection.ancestors = ancestors.unwrap_or_default();
+        }
     }
 }
 

@@ -365,9 +365,11 @@ impl IdempotencyTable {
         let is_restored = |&KeyedWrite(_, number, ..): &KeyedWrite| {
             number <= collection.last_write && !is_among(number, &lost)
         };
-        for group in self.restored.values_mut() {
-            if group.get(&id).is_some_and(|keys| !keys.values().all(is_restored)) {
-                Arc::make_mut(group).entry(id).or_default().retain(|_, write| is_restored(write));
+        for id in once(id).chain(collection.ancestors.iter().map(|it| it.id)) {
+            for group in self.restored.values_mut() {
+                if group.get(&id).is_some_and(|keys| !keys.values().all(is_restored)) {
+                    Arc::make_mut(group).entry(id).or_default().retain(|_, write| is_restored(write));
+                }
             }
         }
     }
