@@ -83,23 +83,50 @@ def test_a_location_without_its_archive_is_refused_until_that_is_called_new(case
         run(*words)
 
 
-def test_a_timer_writes_nothing_while_its_mount_is_gone(case):
+@pytest.mark.parametrize("has_news", [False, True])
+def test_a_timer_writes_nothing_while_its_mount_is_gone(case, has_news):
+    """The mount goes before a round looks at the archive, and then at each later request of a round."""
     case.cluster.run("backup", *ALL, "--recipient", PUBLIC_KEY)
     Path("archive").rename("share")
     Path("disk").mkdir()
     Path("archive").symlink_to("share")
-    with open("log", "w") as log:
-        timer = case.cluster.spawn("backup", *ALL, "--every", "50ms", "--new-archive", stdout=log, stderr=log)
-    try:
-        write = case.write("b")
-        eventually("a round", lambda: f"up to write {write};" in Path("log").read_text())
-        Path("mount").symlink_to("disk")
+    rounds, lock, is_over = [], threading.Lock(), threading.Event()
+
+    def mount(folder):
+        Path("mount").symlink_to(folder)
         Path("mount").replace("archive")
-        case.write("c")
-        eventually("the refusal", lambda: "lacks the archive" in Path("log").read_text())
-    finally:
-        timer.terminate()
-        timer.wait(TIMEOUT_S)
+
+    def meddle(path, request, answer):
+        with lock:
+            if path.endswith("/backup/archive") and request["id"] is None:
+                # Of each three rounds the first has its mount, the second loses it, and the third lacks it.
+                if len(rounds) % 3 == 2 and Path("archive").resolve().name == "share":
+                    mount("disk")
+                    is_over.set()
+                elif len(rounds) % 3 == 0 and not is_over.is_set():
+                    mount("share")
+                rounds.append([])
+                if has_news:
+                    case.write(f"round-{len(rounds)}")
+            if rounds:
+                if divmod(len(rounds) - 1, 3) == (len(rounds[-1]), 1):
+                    mount("disk")
+                rounds[-1].append(path)
+        return answer
+
+    with Proxy(case.cluster, meddle) as proxy, open("log", "w") as log:
+        words = ["backup", *ALL, "--every", "50ms", "--new-archive", "--url", proxy.url]
+        timer = case.cluster.spawn(*words, stdout=log, stderr=log)
+        try:
+            eventually("a loss at every request", is_over.is_set)
+            case.write("c")
+            seen = len(rounds)
+            eventually("another whole round", lambda: len(rounds) > seen + 1)
+        finally:
+            timer.terminate()
+            timer.wait(TIMEOUT_S)
+    told = Path("log").read_text()
+    assert seen > 9 and "all is well again" in told and "lacks the archive" in told.splitlines()[-1]
     assert not files_in("disk")
 
 

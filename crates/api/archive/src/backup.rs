@@ -219,6 +219,8 @@ async fn try_backup(
     mut options: BackupOptions,
 ) -> Result<BackupSummary> {
     let _lock = archive.prepare(collection).await?;
+    // A folder that was made beneath a mount that has just gone would take the runs.
+    archive.require_root().await?;
     let newest = &archive.newest(collection, MANIFEST).await?;
     let old = Reader::decode(archive, collection, newest).map_err(|error| match error.is::<Misplaced>() {
         true => error,
@@ -259,7 +261,6 @@ async fn try_backup(
     }
     let base = current.filter(|it| it.recipients == options.recipients);
     let (draft, copied_since_keys, summary) = Default::default();
-    let save_at = Instant::now() + SAVE_EVERY;
     let mut backup = Backup {
         copier,
         newest,
@@ -269,7 +270,7 @@ async fn try_backup(
         reading_key,
         draft,
         copied_since_keys,
-        save_at,
+        save_at: Instant::now() + SAVE_EVERY,
         summary,
     };
     let files_before = archive.files(collection).await?;

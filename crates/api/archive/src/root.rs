@@ -147,13 +147,15 @@ impl Archive {
 
     /// Fails if the expected archive has gone since, as it does with its mount. A bucket has none.
     pub(crate) async fn require_root(&self) -> Result<()> {
-        let Some(Expected { root, record, .. }) = self.expected.get().filter(|_| !self.is_object_store())
+        let Some((Expected { root, record, .. }, folder)) = self.expected.get().zip(self.folder_of(ROOT))
         else {
             return Ok(());
         };
-        // To list the root for each of its collections would take quadratic time.
-        let is_there = self.get(ROOT, &record.file_name(ARCHIVE)).await?.as_deref()
-            == record.bytes.as_deref()
+        // To list the root for each of its collections would take quadratic time. This follows the path as writes do, whereas
+        // `get` goes on reading where a link led at first.
+        let file = folder.join(record.file_name(ARCHIVE));
+        let found = tokio::task::spawn_blocking(|| std::fs::read(file)).await?;
+        let is_there = found.is_ok_and(|it| record.bytes.as_deref() == Some(&it[..]))
             || self.root().await?.is_some_and(|now| now.id == root.id);
         ensure!(
             is_there,
