@@ -342,7 +342,7 @@ def test_the_backup_of_a_program_that_names_no_release_is_refused(cluster):
 
 
 @pytest.mark.parametrize("is_node_older", [True, False])
-def test_a_backup_by_the_other_release_restores_or_stores_nothing(previous, is_node_older, tmp_path):
+def test_a_backup_by_the_other_release_restores(previous, is_node_older, tmp_path):
     def run(program, verb):
         words = [program, verb, "--archive=archive"]
         return subprocess.run(words, env=os.environ | cluster.env, timeout=TIMEOUT_S).returncode
@@ -352,10 +352,7 @@ def test_a_backup_by_the_other_release_restores_or_stores_nothing(previous, is_n
         cases = cluster.client().create_collection("cases", token_rule=2, **SCHEMA)
         fill(cases, 30)
         answer = cases.search(text="price")
-        if not is_node_older:
-            # The old program can't read the seal of an upgraded cluster.
-            assert run(other, "backup") == 1 and not list(Path("archive").glob("cases/*"))
-        assert run(PROGRAM, "backup") == 0
+        assert run(other, "backup") == 0
         cluster.http.delete(f"{cluster.urls[0]}/v1/collections/cases").raise_for_status()
         assert run(PROGRAM, "restore") == 0
         assert cluster.client().rerun(answer.receipt).hits == answer.hits
