@@ -1,6 +1,6 @@
 # Checks of the first cures for 0.10.0
 
-Three models tested 0.9.0 while others cured its known bugs, and found 34 more, two of them twice. Two further models then read the cures and found 21 ways round them within half an hour.
+Three models tested 0.9.0 while others cured its known bugs, and found 33 more. Two further models then read the cures and found 21 ways round them within half an hour.
 So a rule with a test of its whole family still needs a reader who didn't write it. [The README](../README.md#known-issues) has what is open.
 
 ## On 0.9.0
