@@ -23,7 +23,7 @@ The two readers compared the changed tests with the old ones. These are weaker a
 - `Case.drop()` always overrides the new guard of drops, which has tests of its own.
 - The recorded check raises alarms at two intended refusals: `open_only` after a closing, and a write dated before a scope's purge. A copy that excused them excused too much, so it is not kept.
 
-Nobody but their author read the changes to the tests of upgrades, of a provider's outage, of a purge whose client hangs up, and of `salvage`'s flags. The cures for memory, backlogs and `salvage` have had no tester.
+Nobody but their author read the changes to the tests of upgrades, of a provider's outage, of a purge whose client hangs up, of a timer whose mount goes, and of `salvage`'s flags. The cures for memory, backlogs and `salvage` have had no tester.
 
 ## Leads
 

@@ -217,7 +217,10 @@ def test_an_export_hands_over_just_that(cluster, world, key):
 def test_a_package_hands_over_just_that(cluster, world):
     firm = Firm(cluster, world.cases.name)
     package = all_bytes(firm.disclose(firm.receipts([("search", {"filter": {"match": "nothing"}})])))
-    shown = {f"{name.decode()}-{int(number)}" for name, number in re.findall(rb" ([a-z]+)(\d+)x", package)}
+    shown = {
+        f"{name.decode()}-{int(number)}"
+        for name, number in re.findall(rb" (message|annex|sibling)(\d+)x", package)
+    }
     members = [(it, name) for it in world.families for name in it.states if it.may_leave(name, 3, "root")]
     assert shown == {it.id(name) for it, name in members if it.states[name][3].text != "withheld"}
 

@@ -664,6 +664,13 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A timer backed up in plain when its mount went](archives-and-purges/bug-timer-backs-up-in-plain.md)
 - [An unreadable folder was left out in silence](archives-and-purges/bug-unreadable-folder-is-left-out.md)
 - [Each backup warned about notes that it could not delete](archives-and-purges/bug-warning-about-notes.md)
+- [A path with `..` hid a missing mount](archives-and-purges/bug-dots-hide-a-missing-mount.md)
+- [Holds that had once been released refused each other](archives-and-purges/bug-holds-refuse-each-other.md)
+- [A backup wrote beneath its mount point when that went during a round](archives-and-purges/bug-mount-goes-during-a-round.md)
+- [An opening ignored a hold that its archive had](archives-and-purges/bug-opening-ignores-a-hold.md)
+- [A follower that was opened again forgot its older idempotency keys](archives-and-purges/bug-reopened-follower-forgets-keys.md)
+- [A second site stopped saving its own keys](archives-and-purges/bug-second-site-stops-saving-keys.md)
+- [A stale record hid a later manifest of 0.9.0](archives-and-purges/bug-stale-record-hides-a-manifest.md)
 
 ## Access and connections
 
