@@ -25,6 +25,24 @@ The two readers compared the changed tests with the old ones. These are weaker a
 
 Nobody but their author read the changes to the tests of upgrades, of a provider's outage, of a purge whose client hangs up, of a timer whose mount goes, and of `salvage`'s flags. The cures for memory, backlogs and `salvage` have had no tester.
 
+## What they cost
+
+Three nodes on a quiet AMD EPYC of 32 cores, three runs of each commit in turn. Both were release builds with 16 units, and without LTO or the recorded profile. The runs took 4 to 5 s each, and the machine's cores waited 5 to 19 s in all
+for their host in each. They were `three_nodes.py --shard-documents 30000 --seconds 4`, which checked about 44 answers first, and `small_writes.py --seconds 5 --settle 1`, with no API key.
+
+| | `3e9ccc0e` | `118f2443` |
+|---|---|---|
+| The mix, searches a second | 6,999; 6,529; 7,060 | 6,425; 6,438; 6,646 |
+| Its CPU, ms | 4.02; 4.19; 4.01 | 4.30; 4.31; 4.19 |
+| One matter, searches a second | 16,747; 14,852; 16,890 | 15,563; 16,326; 14,457 |
+| 200 writes a second: CPU, ms | 8.9; 8.5; 8.5 | 11.7; 11.0; 10.5 |
+| Their median, ms | 9.9; 9.3; 9.0 | 13.7; 12.6; 11.6 |
+| 1,000 writes a second: CPU, ms | 2.7; 2.5; 2.4 | 4.1; 3.9; 4.0 |
+| Their median, ms | 20.6; 20.8; 20.1 | 26.4; 24.4; 25.0 |
+
+No cure was timed alone. The writes' likely cause is that [every caller is now confirmed by the log](bugs/access/bug-replaced-key-through-a-stalled-node.md), twice. A route that confirms after its body could do without the first read.
+For the searches, the first suspect is that threads now give their freed pages back (`scheduler/src/heaps.rs`).
+
 ## Leads
 
 - A mirror that never deletes serves a stale, higher record after its source was put back.
