@@ -6,12 +6,13 @@
 //!     cargo run --release -p tideline-bench --example one_of_many -- FOLDER
 //!
 //! One real node gets the default mix of searches as frames, and this program plays their coordinators and the other
-//! nodes. It uses the cores that it is allowed, and the players' CPU counts as the node's. There are no writes, no TLS
-//! and no relays. Every answer must equal, down to its floor, the one that the node gives without quota or cutoff.
+//! nodes. It uses the cores that it is allowed, and the players' CPU counts as the node's. There is no TLS, and there are
+//! no relays. Every answer must equal, down to its floor, the one that the node gives without quota or cutoff.
 
 mod others;
 mod scan;
 mod shard;
+mod writes;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use tokio::time::{Instant, sleep_until};
 
 use scan::{Mode, Scan, Sent};
 use shard::Shard;
+use writes::Writes;
 
 /// The same allocator as in the real program.
 #[global_allocator]
@@ -80,6 +82,9 @@ struct Arguments {
     /// Instead of sending at a rate, keep this many searches in flight
     #[arg(long, conflicts_with = "rate")]
     clients: Option<usize>,
+    /// Small writes a second, which change the folder. One node of 400 gets 4 of a cluster's 200, with three replicas
+    #[arg(long, default_value_t = 0.0)]
+    writes: f64,
     #[arg(long, default_value_t = 10.0)]
     seconds: f64,
     #[arg(long, default_value_t = 3)]
@@ -95,6 +100,7 @@ struct Bench {
     searches: Vec<Vec<Scan>>,
     /// Each step goes on with the next searches, so that no cache helps until all have been used.
     sent: AtomicUsize,
+    writes: Writes,
     delay: Duration,
     step: Duration,
 }
@@ -166,11 +172,13 @@ impl Bench {
             });
             try_join_all(scans).await
         };
-        let searches =
+        let searches: Vec<Vec<Scan>> =
             stream::iter(0..arguments.searches).map(prepare).buffered(PREPARED_AT_ONCE).try_collect().await?;
+        let hits = searches.iter().flatten().filter_map(Scan::best_hit).collect();
+        let writes = Writes::prepare(&shard.node, arguments.writes, hits).await?;
         let (delay, step) =
             (Duration::from_millis(arguments.delay_ms), Duration::try_from_secs_f64(arguments.seconds)?);
-        Ok(Self { shard, searches, sent: AtomicUsize::new(0), delay, step })
+        Ok(Self { shard, searches, sent: AtomicUsize::new(0), writes, delay, step })
     }
 
     async fn highest_passing_step(self: &Arc<Self>, mode: Mode) -> Result<Step> {
@@ -189,7 +197,7 @@ impl Bench {
         let cpu = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).expect("it is positive");
         let (began, cpu_before, read_before) = (Instant::now(), cpu(), self.shard.engine.vectors_read());
         let disk_reads_before = DiskReads::so_far().count;
-        let mut searches = load.await?;
+        let (mut searches, ()) = tokio::try_join!(load, self.writes.send(&self.shard.node, self.step))?;
         let (elapsed, cpu, vectors_read) =
             (began.elapsed(), cpu() - cpu_before, self.shard.engine.vectors_read() - read_before);
         searches.sort_by_key(|(latency, _)| *latency);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_corpus::SeededRng;
-use tideline_model::{RankKey, Ranking, Score, ShardQuery};
+use tideline_model::{DocId, RankKey, Ranking, Score, ShardQuery};
 use tideline_protocol::{NodeRequest, Order, Pruning, Ranker, RankingGoal, Round, ScanProgress, Task};
 use tideline_transport::encode;
 
@@ -109,6 +109,10 @@ impl Scan {
             handed,
             orders: others.play(ranker, nodes, shortfall, seeded),
         })
+    }
+
+    pub fn best_hit(&self) -> Option<DocId> {
+        self.known.first().map(|hit| hit.id.clone())
     }
 
     /// Runs the scan, and its repair if the proof would ask for one. It fails if the shard's answer is wrong.

@@ -21,6 +21,7 @@ use tideline_transport::{LocalHub, Network, decode, encode};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval_at};
 
+pub const COLLECTION: &str = "bench";
 const NODE: NodeId = NodeId(1);
 const COORDINATOR: NodeId = NodeId(2);
 /// A node drops a request whose coordinator stays silent.
@@ -29,7 +30,7 @@ const RENEW_EVERY: Duration = Duration::from_millis(500);
 type Inboxes = Mutex<BTreeMap<AttemptId, mpsc::UnboundedSender<Reply>>>;
 
 pub struct Shard {
-    node: Arc<Node>,
+    pub node: Arc<Node>,
     pub engine: Engine,
     inboxes: Arc<Inboxes>,
     asked: AtomicU64,
@@ -86,13 +87,13 @@ impl Shard {
 
     /// How many shards it has.
     pub fn shards(&self) -> Result<u32> {
-        Ok(self.node.log.cluster_state().collection("bench")?.shards.len() as u32)
+        Ok(self.node.log.cluster_state().collection(COLLECTION)?.shards.len() as u32)
     }
 
     /// A round of so many `nodes`. The first is the real one.
     pub fn plan(&self, task: &Task, nodes: u32) -> Result<RoundPlan> {
         let state = self.node.log.cluster_state();
-        let collection = state.collection("bench")?;
+        let collection = state.collection(COLLECTION)?;
         let (snapshot, each) = (collection.last_write, self.shards()?);
         let target = |shard| {
             let needs = collection.shards[(shard % each) as usize].needed_for(snapshot);
@@ -111,13 +112,25 @@ impl Shard {
         })
     }
 
-    /// Sends the request, and answers each report after the `delay` with what `advise` returns.
+    /// Moves the request to the newest snapshot.
+    fn renew(&self, request: &mut NodeRequest) -> Result<()> {
+        let state = self.node.log.cluster_state();
+        let collection = state.collection(COLLECTION)?;
+        request.snapshot = collection.last_write;
+        for it in &mut request.shard_requests {
+            it.needs = collection.shards[it.shard.0 as usize].needed_for(collection.last_write);
+        }
+        Ok(())
+    }
+
+    /// Sends the request at the newest snapshot, and answers each report after the `delay` with what `advise` returns.
     pub async fn ask(
         &self,
-        request: NodeRequest,
+        mut request: NodeRequest,
         delay: Duration,
         advise: impl Fn(&ScanProgress) -> Option<Order>,
     ) -> Result<Scanned> {
+        self.renew(&mut request)?;
         let attempt =
             AttemptId { round: RoundId { boot_id: 1, number: self.asked.fetch_add(1, Relaxed) }, number: 0 };
         let (sender, mut inbox) = mpsc::unbounded_channel();
