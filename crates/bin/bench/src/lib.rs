@@ -29,7 +29,7 @@ pub use greedy::GreedyWorkload;
 pub use load::{Slice, age, create, load, numbers_in_shard};
 pub use rate::RateSearch;
 pub use record::{check_records, check_writes};
-pub use schedule::arrivals;
+pub use schedule::{Bursts, arrivals};
 pub use target::Target;
 use tideline_corpus::Corpus;
 pub use workload::Workload;
@@ -54,6 +54,9 @@ pub struct Bench {
     pub writes_per_second: f64,
     /// How many users the searches are spread over. With 0, they name no user.
     pub users: u64,
+    /// Whether a few of the users send most searches.
+    pub are_users_uneven: bool,
+    pub bursts: Bursts,
     /// Selects the sequence of requests. Machines that share the work must use different streams,
     /// so that their requests differ.
     pub stream: u16,

@@ -30,6 +30,14 @@ pub fn arrivals(rate: f64, length: Duration, mut rng: SeededRng) -> Vec<Duration
     }
 }
 
+/// How the deepest searches of a mix come together, as when a reviewer exports several lists.
+#[derive(Clone, Copy, Debug)]
+pub struct Bursts {
+    /// Half of those searches are held back until there are this many, and are then all due at once.
+    pub size: usize,
+    pub are_from_one_user: bool,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

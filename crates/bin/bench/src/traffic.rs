@@ -109,7 +109,9 @@ impl Traffic {
 
     /// Generates a search, of any class or `only` of one, and sends it at once. Its answer is not checked.
     pub async fn search_now(&self, only: Option<Class>) -> Result<SearchRecord> {
-        self.search(self.next_request(only), Instant::now(), false).await
+        let asked = self.next_request(only);
+        let user = self.user_of(asked.number);
+        self.search(asked, user, Instant::now(), false).await
     }
 
     /// Generates a request and waits for its answer, without measuring it.
@@ -126,11 +128,11 @@ impl Traffic {
     }
 
     async fn offer_searches(self: &Arc<Self>, rate: f64, start: Instant) -> Result<Vec<SearchRecord>> {
-        let Bench { checks, step, .. } = &self.bench;
+        let Bench { checks, step, bursts, workload, .. } = &self.bench;
         let schedule = arrivals(rate, *step, SeededRng::new(&[self.take_number()]));
         let total = schedule.len();
         let mut classes_seen = BTreeSet::new();
-        let mut tasks = JoinSet::new();
+        let (mut tasks, mut burst) = (JoinSet::new(), Vec::new());
         for (index, due) in schedule.into_iter().map(|offset| start + offset).enumerate() {
             let asked = self.next_request(None);
             let is_spaced_out = index * checks / total != (index + 1) * checks / total;
@@ -138,20 +140,40 @@ impl Traffic {
             if due > Instant::now() {
                 sleep_until(due).await;
             }
-            let this = self.clone();
-            tasks.spawn(async move { this.search(asked, due, is_sample).await });
+            let user = self.user_of(asked.number);
+            let mut send = |asked, user, is_sample| {
+                let this = self.clone();
+                tasks.spawn(async move { this.search(asked, user, due, is_sample).await });
+            };
+            if asked.number.is_multiple_of(2) && workload.is_deepest(asked.class) {
+                burst.push((asked, user, is_sample));
+            } else {
+                send(asked, user, is_sample);
+            }
+            if burst.len() >= bursts.size || index + 1 == total {
+                for (asked, its_user, is_sample) in burst.drain(..) {
+                    send(asked, if bursts.are_from_one_user { user } else { its_user }, is_sample);
+                }
+            }
         }
         tasks.join_all().await.into_iter().collect()
     }
 
-    async fn search(&self, asked: Asked, due: Instant, is_sample: bool) -> Result<SearchRecord> {
+    async fn search(
+        &self,
+        asked: Asked,
+        user: Option<u64>,
+        due: Instant,
+        is_sample: bool,
+    ) -> Result<SearchRecord> {
         let (target, turn, class) = (&self.bench.target, asked.number, asked.class);
         let collection = self.bench.workload.collection(&target.collection, asked.matter);
         let must_see = self.with_acknowledged(&collection, |newest| *newest);
         let sent = async {
             let _slot = self.in_flight.acquire().await;
             let send = |node: &Client| {
-                let node = self.as_user(node, turn);
+                let node =
+                    user.map_or_else(|| node.clone(), |it| node.clone().with_user(format!("user-{it}")));
                 let (asked, collection) = (&asked, &collection);
                 async move { asked.send(&node, collection, SEARCH_TIMEOUT).await }
             };
@@ -256,10 +278,13 @@ impl Traffic {
         work(all.entry(collection.to_owned()).or_default())
     }
 
-    fn as_user(&self, node: &Client, turn: u64) -> Client {
+    /// Among uneven users, the busiest hundredth send a fifth of the searches.
+    fn user_of(&self, number: u64) -> Option<u64> {
+        let mut rng = SeededRng::new(&[number]);
         match self.bench.users {
-            0 => node.clone(),
-            users => node.clone().with_user(format!("user-{}", SeededRng::new(&[turn]).below(users))),
+            0 => None,
+            users if self.bench.are_users_uneven => Some((users as f64 * rng.fraction().powi(3)) as u64),
+            users => Some(rng.below(users)),
         }
     }
 

@@ -61,6 +61,14 @@ impl Workload {
         }
     }
 
+    /// Whether no search of the mix asks for more hits than those of this class.
+    pub(crate) fn is_deepest(&self, class: Class) -> bool {
+        match (self, class) {
+            (Self::Ranked(mix), Class::Ranked(class)) => mix.depths.iter().all(|&(k, _)| k <= class.k),
+            _ => false,
+        }
+    }
+
     /// The name of the collection for a request in this matter.
     pub(crate) fn collection(&self, base: &str, matter: Option<u64>) -> String {
         match (self, matter) {

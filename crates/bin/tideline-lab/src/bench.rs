@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_bench::{
-    Bench, GreedyWorkload, Slice, Target, Workload, age, check_records, check_writes, create, load,
+    Bench, Bursts, GreedyWorkload, Slice, Target, Workload, age, check_records, check_writes, create, load,
     numbers_in_shard,
 };
 use tideline_cli::{Login, server_program, stop_signal};
@@ -138,6 +138,15 @@ struct TrafficArguments {
     /// Spread the searches over this many users
     #[arg(long, default_value_t = 0)]
     users: u64,
+    /// Let a few of those users send most of the searches
+    #[arg(long, requires = "users")]
+    uneven_users: bool,
+    /// Send half of the searches with the largest k in bursts of this many
+    #[arg(long, value_name = "SEARCHES", default_value = "1")]
+    burst: NonZeroUsize,
+    /// Let one user send each of those bursts
+    #[arg(long, requires_all = ["burst", "users"])]
+    burst_of_one_user: bool,
     /// How many seconds each rate is kept up
     #[arg(long, default_value = "10", value_parser = positive)]
     seconds: f64,
@@ -290,6 +299,8 @@ async fn measure(
         step: Duration::try_from_secs_f64(traffic.seconds)?,
         writes_per_second: traffic.writes.into(),
         users: traffic.users,
+        are_users_uneven: traffic.uneven_users,
+        bursts: Bursts { size: traffic.burst.get(), are_from_one_user: traffic.burst_of_one_user },
         stream: traffic.stream,
         checks: traffic.checks,
         record: traffic.record,
