@@ -133,6 +133,7 @@ impl Engine {
         let mut job =
             Job::new(Shards::new(views), query, advisor, self.settings, self.room.clone(), place, reply);
         job.counts_terms = counts_terms && job.query.ranking.text().is_some();
+        job.is_crowded = !job.is_tiny && job.has_vector() && self.turns.is_crowded();
         let _waits = job.parking.give_up_on_drop();
         if self.settings.threads > 0 && job.is_tiny {
             let turns = self.turns.clone();

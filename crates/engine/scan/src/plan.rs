@@ -1,15 +1,20 @@
 //! Cuts a search into slices that can be scanned in any order, on any thread.
 
+use std::cell::LazyCell;
+
 use tideline_index::{SegmentView, View};
 use tideline_model::{Error, Ranking, Result, ShardQuery, Sort};
 use tideline_postings::DocSet;
-use tideline_vectors::Codes;
+use tideline_vectors::{BLOCK_ROWS, Codes, WIDE_ROWS};
 
 use crate::filtering::Passing;
+use crate::settings::Settings;
 use crate::shards::Shards;
 
 /// Text is mostly skipped, so a slice of it can be longer for the same time.
 pub const TEXT_SLICE_FACTOR: u32 = 8;
+/// A search pays for each of its slices. So if many share a pass over a large shard, its slices are this much wider.
+const WIDE_SLICE_FACTOR: u32 = WIDE_ROWS / BLOCK_ROWS;
 /// 2^32 over the golden ratio. Its multiples fill a circle as evenly as any can.
 const GOLDEN_STEP: u32 = 0x9e37_79b9;
 
@@ -20,7 +25,7 @@ pub struct Plan {
     pub documents: u64,
 }
 
-/// Neighbouring documents of one segment. If vectors are scanned, they are in one block of codes.
+/// Neighbouring documents of one segment. If vectors are scanned, they are in one block of codes, which may be wide.
 #[derive(Clone, Default)]
 pub struct Slice {
     pub segment: u32,
@@ -33,11 +38,11 @@ pub struct Slice {
 }
 
 impl Slice {
-    /// About so many of its first documents.
+    /// About so many of its first documents, as far as they are in one stored block.
     pub fn beginning(&self, documents: u32) -> Self {
         let start = self.passing.bounds().start;
         let span = (f64::from(documents) / self.share_passing()).ceil() as u32;
-        let passing = self.passing.within(start..start.saturating_add(span));
+        let passing = self.passing.within(start..start + span.min(BLOCK_ROWS - start % BLOCK_ROWS));
         Self { documents: passing.len(), passing, ..*self }
     }
 
@@ -66,9 +71,22 @@ impl ScanPosition {
 }
 
 impl Plan {
-    /// `passing` has an entry for each segment.
-    pub fn new(shards: &Shards, query: &ShardQuery, slice_rows: u32, passing: Vec<Passing>) -> Result<Self> {
+    /// `passing` has an entry for each segment. `is_wide` says whether a sweep of so many documents takes wide slices.
+    pub fn new(
+        shards: &Shards,
+        query: &ShardQuery,
+        settings: &Settings,
+        passing: Vec<Passing>,
+        is_wide: impl FnOnce(u64) -> bool,
+    ) -> Result<Self> {
         check_shape(&shards.views, query)?;
+        let Settings { slice_rows, least_wide_rows, threads, .. } = *settings;
+        let is_wide = LazyCell::new(|| is_wide(count_up_to(slice_rows, &passing)));
+        let is_in_large_shard = |segment: u32| {
+            let all = shards.views[shards.owner(segment)].segments().unwrap_or_default().iter();
+            let rows = all.filter_map(SegmentView::codes).map(|codes| codes.entries_of(0..u32::MAX).len());
+            rows.sum::<usize>() >= least_wide_rows as usize * threads.div_ceil(4)
+        };
         let is_confirmed = passing.iter().all(|it| it.unconfirmed.is_none());
         let span = match query.ranking {
             Ranking::Vector(_) | Ranking::Sum { .. } | Ranking::Sorted(Sort::Sample(_)) => slice_rows,
@@ -80,6 +98,8 @@ impl Plan {
         for ((segment, reader), passing) in (0..).zip(shards.segments()?.iter()).zip(&passing) {
             let codes =
                 reader.codes().filter(|_| matches!(query.ranking, Ranking::Vector(_) | Ranking::Sum { .. }));
+            let may_be_wide = codes.is_some_and(Codes::has_wide_blocks) && is_in_large_shard(segment);
+            let span = if may_be_wide && *is_wide { WIDE_SLICE_FACTOR * span } else { span };
             Slicer { segment, reader, codes, rows: span }.cut(&passing.documents, span, &mut slices);
         }
         // Ties are not broken by the segment's identity, since that is an address and the simulation must replay.
@@ -87,6 +107,16 @@ impl Plan {
         let documents = slices.iter().map(|slice| u64::from(slice.documents)).sum();
         Ok(Self { slices, documents })
     }
+}
+
+/// The number of documents that pass, or one of at least `enough`.
+fn count_up_to(enough: u32, passing: &[Passing]) -> u64 {
+    let pieces = passing.iter().flat_map(|it| it.documents.cut(enough));
+    let totals = pieces.scan(0, |total, piece| {
+        (*total < enough).then(|| *total += piece.len())?;
+        Some(*total)
+    });
+    totals.last().unwrap_or(0).into()
 }
 
 /// Cuts one segment. Where it cuts doesn't depend on the filter, so searches can share their sweeps.
@@ -161,7 +191,8 @@ mod tests {
         let all = segments.iter().map(|it| Passing { documents: it.visible().clone(), unconfirmed: None });
         let (ranking, (statistics, filter, after, count)) = (Ranking::Vector(vec![1.0]), Default::default());
         let query = ShardQuery { ranking, statistics, filter, after, limit: 1, count };
-        let plan = Plan::new(&shards, &query, SLICE_ROWS, all.collect()).unwrap();
+        let settings = super::Settings { slice_rows: SLICE_ROWS, ..super::Settings::small() };
+        let plan = Plan::new(&shards, &query, &settings, all.collect(), |_| false).unwrap();
         assert_eq!(plan.documents, 1000);
         for Slice { segment, passing, .. } in &plan.slices {
             let rows: usize = passing.iter().map(|it| passages_of(segments[*segment as usize].id(it))).sum();

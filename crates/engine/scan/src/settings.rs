@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tideline_kernels::Isa;
-use tideline_vectors::BLOCK_ROWS;
+use tideline_vectors::{BLOCK_ROWS, WIDE_ROWS};
 
 /// In this time, a full shard at its planned load gathers about a hundred searches for a pass.
 const LONGEST_HOLD: Duration = Duration::from_millis(250);
@@ -14,6 +14,11 @@ pub struct Settings {
     pub isa: Isa,
     /// The rows whose vectors a thread scans before the next search has its turn. A power of two.
     pub slice_rows: u32,
+    /// A node is *crowded* if so many searches for each thread have lately waited for shared sweeps at once. The slices
+    /// of those are then four times as wide. With fewer searches, threads would lack work at the end of a pass.
+    pub crowd_per_thread: usize,
+    /// A shard with fewer rows, for each four threads, has no wide slices. They would be too few to be a fair sample.
+    pub least_wide_rows: u32,
     /// Searches running or waiting. One more is refused as `overloaded`.
     pub max_searches: usize,
     /// A `similar` that no more of a node's documents pass is found by a vector search.
@@ -27,7 +32,15 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { threads, slice_rows: BLOCK_ROWS, few_similar: 512, most_unswept_rows: 2048, ..Self::small() }
+        Self {
+            threads,
+            slice_rows: BLOCK_ROWS,
+            crowd_per_thread: 4,
+            least_wide_rows: 4 * WIDE_ROWS,
+            few_similar: 512,
+            most_unswept_rows: 2048,
+            ..Self::small()
+        }
     }
 }
 
@@ -38,6 +51,8 @@ impl Settings {
             threads: 0,
             isa: Isa::best(),
             slice_rows: 16,
+            crowd_per_thread: 1,
+            least_wide_rows: 0,
             max_searches: 16_384,
             few_similar: 4,
             most_unswept_rows: 0,

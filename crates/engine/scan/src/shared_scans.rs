@@ -68,6 +68,8 @@ pub struct SharedScans {
     paused: Vec<(User, SharedSweep)>,
     joined: u64,
     timetable: Timetable,
+    /// With so many members at once, the node is crowded.
+    crowd: usize,
     /// The members that don't lead yet, with the times at which they joined, and when they will.
     held: Vec<(MemberId, Instant)>,
     held_until: Instant,
@@ -109,9 +111,15 @@ impl SharedScans {
             paused: Vec::new(),
             joined: 0,
             timetable: Timetable::new(settings, now),
+            crowd: settings.crowd_per_thread * settings.threads,
             held: Vec::new(),
             held_until: now,
         }
+    }
+
+    /// It changes seldom, since searches with wide slices share no sweeps with the others.
+    pub fn is_crowded(&self, now: Instant) -> bool {
+        self.members.len().max(self.timetable.peak(now)) >= self.crowd
     }
 
     /// The job's plan must have at least one slice.

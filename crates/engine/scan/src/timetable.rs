@@ -53,6 +53,11 @@ impl Timetable {
         self.budget_free_at.clamp(now, now + self.longest_hold * peak.min(CROWD) as u32 / CROWD as u32)
     }
 
+    /// The most searches that have lately been here at once.
+    pub fn peak(&self, now: Instant) -> usize {
+        if now > self.period_began + 2 * PEAK_MEMORY { 0 } else { self.peaks[0].max(self.peaks[1]) }
+    }
+
     pub fn note_sweep(&mut self, searches: usize, began: Instant, now: Instant) {
         let fetching = FETCH_COST_IN_SEARCHES / (FETCH_COST_IN_SEARCHES + searches as f64);
         let cost = (now - began).mul_f64(fetching / (FETCH_SHARE * self.threads as f64));

@@ -28,6 +28,10 @@ impl Turns {
         Arc::new(Self { scheduler, shared_scans: Mutex::new(SharedScans::new(settings, Instant::now())) })
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.shared_scans.lock().is_crowded(Instant::now())
+    }
+
     pub fn submit(self: &Arc<Self>, job: Arc<Job>) {
         let turns = self.clone();
         self.scheduler.spawn(job.context.clone(), job.lane(), move |turn| turns.work(job, turn));

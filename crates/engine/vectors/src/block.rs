@@ -4,15 +4,17 @@ pub(crate) mod passages;
 
 use std::borrow::Cow;
 
-use tideline_kernels::Isa;
+use tideline_kernels::{GROUP_ROWS, Isa};
 
-use crate::{Probe, RotatedQueries, has_bit, planar, whole};
+use crate::{BLOCK_ROWS, Probe, RotatedQueries, has_bit, planar, whole};
 
-/// Up to [`crate::BLOCK_ROWS`] documents, numbered from 0.
+/// Up to [`BLOCK_ROWS`] documents, or [`crate::WIDE_ROWS`] if it is wide, numbered from 0.
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
+    pub(crate) base: u32,
     pub(crate) rows: Rows<'a>,
     pub(crate) presence: &'a [u64],
+    /// Each counts from the multiple of [`BLOCK_ROWS`] before it. A document that has none has no duplicate.
     pub(crate) firsts: &'a [u16],
     /// Each row's document, unless every document has a row.
     pub(crate) documents: Option<&'a [u16]>,
@@ -58,6 +60,12 @@ enum Bounds<'a> {
 }
 
 impl<'a> Block<'a> {
+    /// The number that its document 0 has in the segment.
+    #[inline]
+    pub fn base(&self) -> u32 {
+        self.base
+    }
+
     #[inline]
     pub fn has_vector(&self, document: u32) -> bool {
         has_bit(self.presence, document as usize)
@@ -68,10 +76,11 @@ impl<'a> Block<'a> {
         self.presence
     }
 
-    /// The first document whose vector has the same bits as this one's, and so the same scores.
+    /// The first document of the same stored block whose vector has the same bits as this one's, and so the same scores.
     #[inline]
     pub fn first_duplicate(&self, document: u32) -> u32 {
-        self.firsts[document as usize].into()
+        let first = self.firsts.get(document as usize);
+        first.map_or(document, |&first| document - document % BLOCK_ROWS + u32::from(first))
     }
 
     /// `rotated` must always be used with the same query and instruction set.
@@ -89,8 +98,10 @@ impl<'a> Block<'a> {
     /// Each request sees each document that it wants and that has a vector once, unless the document's
     /// score is below a threshold that the request has had.
     pub fn sweep(&self, isa: Isa, requests: &[Request], mut visit: impl FnMut(usize, UpperBounds) -> f32) {
-        let wanted: Vec<_> = requests.iter().map(|request| self.rows_of(request.wanted)).collect();
-        let (of_documents, requests) = (requests, requests.iter().zip(&wanted));
+        let (sets, places) = distinct_sets(requests);
+        let sets = Vec::from_iter(sets.into_iter().map(|wanted| self.rows_of(wanted)));
+        let wanted = places.into_iter().map(|place| &*sets[place]);
+        let (of_documents, requests) = (requests, requests.iter().zip(wanted));
         let documents = self.documents;
         match self.rows {
             Rows::None => {}
@@ -182,7 +193,10 @@ impl<'a> Block<'a> {
     pub(crate) fn row_of(&self, document: u32) -> Option<usize> {
         match self.documents {
             None => Some(document as usize),
-            Some(documents) => documents.binary_search(&(document as u16)).ok(),
+            Some(documents) => {
+                let row = documents.partition_point(|&it| u32::from(it) < document);
+                documents.get(row).is_some_and(|&it| u32::from(it) == document).then_some(row)
+            }
         }
     }
 
@@ -197,8 +211,11 @@ impl<'a> Block<'a> {
             return Cow::Borrowed(wanted);
         }
         let mut rows = vec![0; wanted.len() + 1];
-        let mut first = 0;
-        for (&wanted, &present) in wanted.iter().zip(self.presence) {
+        let mut first = 0usize;
+        for (word, (&wanted, &present)) in wanted.iter().zip(self.presence).enumerate() {
+            if word.is_multiple_of(BLOCK_ROWS as usize / 64) {
+                first = first.next_multiple_of(GROUP_ROWS);
+            }
             let bits = u128::from(extract_bits(wanted, present)) << (first % 64);
             rows[first / 64] |= bits as u64;
             rows[first / 64 + 1] |= (bits >> 64) as u64;
@@ -269,6 +286,19 @@ impl UpperBounds<'_> {
     fn document(&self, row: u32) -> u32 {
         self.documents.map_or(row, |documents| documents[row as usize].into())
     }
+}
+
+/// The sets that the requests want, and the place of each request's among those. Unfiltered searches all have the same.
+fn distinct_sets<'a>(requests: &[Request<'a>]) -> (Vec<&'a [u64]>, Vec<usize>) {
+    let mut sets = Vec::<&[u64]>::new();
+    let place_of = |request: &Request<'a>| {
+        sets.iter().position(|&set| std::ptr::eq(set, request.wanted)).unwrap_or_else(|| {
+            sets.push(request.wanted);
+            sets.len() - 1
+        })
+    };
+    let places = requests.iter().map(place_of).collect();
+    (sets, places)
 }
 
 /// The bits of `word` where `mask` has one, moved down so that they adjoin.

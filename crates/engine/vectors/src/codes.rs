@@ -7,7 +7,8 @@ use tideline_model::{Error, Result};
 
 use crate::block::Rows;
 use crate::block::passages::{Entries, Passages};
-use crate::layout::{BLOCK_ROWS, PLANAR_MAGIC, Parts, WHOLE_MAGIC};
+use crate::layout::{BLOCK_ROWS, PLANAR_MAGIC, Parts, WHOLE_MAGIC, WIDE_ROWS};
+use crate::wide::Wide;
 use crate::{Basis, Block, Planes, RotatedQueries, RowMap, planar, whole};
 
 /// What precedes the blocks. It is read apart from them, so that segments can share one copy of a basis.
@@ -27,6 +28,8 @@ pub struct Codes {
     /// The number of entries, which are the documents unless there are `passages`.
     documents: u32,
     passages: Option<Passages>,
+    /// The wide blocks of entries, or none.
+    wide: Vec<Wide>,
 }
 
 impl Head {
@@ -63,6 +66,9 @@ impl Head {
 }
 
 impl Codes {
+    /// The wide blocks take at most one byte for so many of the pinned planes. Codes that would need more have none.
+    pub const PLANE_BYTES_PER_WIDE_BYTE: usize = 32;
+
     /// `bytes` is all that a [`crate::Builder`] wrote, and `planes` what it returned.
     pub fn read(bytes: &Bytes, planes: Planes, dimensions: u32, documents: u32) -> Result<Self> {
         let head_bytes = Head::length(bytes).min(bytes.len());
@@ -75,8 +81,8 @@ impl Codes {
     pub fn new(head: Head, blocks: Bytes, planes: Planes, dimensions: u32, documents: u32) -> Result<Self> {
         assert!(blocks.is_empty() || blocks.as_ptr().cast::<u64>().is_aligned(), "codes are read in place");
         let dimensions = dimensions as usize;
-        let (starts, passages) = Default::default();
-        let codes = Self { head, blocks, planes, starts, dimensions, documents, passages };
+        let (starts, passages, wide) = Default::default();
+        let codes = Self { head, blocks, planes, starts, dimensions, documents, passages, wide };
         let mut parts = Parts(&codes.blocks);
         let mut starts = Vec::new();
         let mut rows = 0;
@@ -88,7 +94,21 @@ impl Codes {
         }
         parts.finish()?;
         codes.planes.check(codes.basis().map_or(0, |basis| basis.planes()), rows)?;
-        Ok(Self { starts, ..codes })
+        let codes = Self { starts, ..codes };
+        Ok(Self { wide: codes.join_blocks().unwrap_or_default(), ..codes })
+    }
+
+    fn join_blocks(&self) -> Option<Vec<Wide>> {
+        self.basis().filter(|_| self.starts.len() > 1)?;
+        let blocks =
+            Vec::from_iter((0..self.starts.len() as u32).map(|number| self.block_of_entries(number)));
+        let mut room = self.planes.heap_bytes() / Self::PLANE_BYTES_PER_WIDE_BYTE;
+        let join = |blocks| {
+            let wide = Wide::join(blocks);
+            room = room.checked_sub(wide.heap_bytes())?;
+            Some(wide)
+        };
+        blocks.chunks((WIDE_ROWS / BLOCK_ROWS) as usize).map(join).collect()
     }
 
     /// Groups the entries into the documents of `map`. The codes must have been read as [`RowMap::entries`] documents.
@@ -122,7 +142,11 @@ impl Codes {
 
     /// The memory that the codes hold on to. That leaves out the basis, which segments share, and the late planes.
     pub fn heap_bytes(&self) -> usize {
-        self.blocks.len() + self.planes.heap_bytes() + self.passages.as_ref().map_or(0, Passages::heap_bytes)
+        let passages = self.passages.as_ref().map_or(0, Passages::heap_bytes);
+        self.blocks.len()
+            + self.planes.heap_bytes()
+            + passages
+            + self.wide.iter().map(Wide::heap_bytes).sum::<usize>()
     }
 
     /// For bytes that this process did not write: whether no use of them can panic or give a NaN.
@@ -146,8 +170,23 @@ impl Codes {
     pub fn block(&self, number: u32) -> Block<'_> {
         match &self.passages {
             None => self.block_of_entries(number),
-            Some(passages) => passages.block(self, number),
+            Some(passages) => passages.block(self, number, BLOCK_ROWS, BLOCK_ROWS),
         }
+    }
+
+    pub fn has_wide_blocks(&self) -> bool {
+        !self.wide.is_empty()
+    }
+
+    /// The block that sweeps these documents best. They must lie in one block, or in one wide block if there are such.
+    pub fn block_around(&self, documents: Range<u32>) -> Block<'_> {
+        let is_narrow = documents.end <= (documents.start / BLOCK_ROWS + 1) * BLOCK_ROWS;
+        let rows = if is_narrow { BLOCK_ROWS } else { WIDE_ROWS };
+        let number = documents.start / rows;
+        assert!(documents.end <= (number + 1) * rows, "the documents lie in one wide block");
+        let Some(passages) = &self.passages else { return self.entries_by(rows, number) };
+        let are_many = self.has_wide_blocks() && self.entries_of(documents).len() >= 2 * BLOCK_ROWS as usize;
+        passages.block(self, number, rows, if are_many { WIDE_ROWS } else { BLOCK_ROWS })
     }
 
     fn read_block<'a>(&'a self, number: u32, first_row: usize, parts: &mut Parts<'a>) -> Result<Block<'a>> {
@@ -158,7 +197,7 @@ impl Codes {
             Some(basis) => Rows::Planar(planar::Rows::read(parts, basis, &self.planes, first_row, count)?),
             None => Rows::Whole(whole::Rows::read(parts, self.dimensions, count)?),
         };
-        Block::read(parts, rows, count, documents)
+        Ok(Block { base: number * BLOCK_ROWS, ..Block::read(parts, rows, count, documents)? })
     }
 }
 
@@ -173,7 +212,7 @@ impl<'a> Block<'a> {
         let presence = parts.take(documents.div_ceil(64))?;
         let firsts = parts.take(documents)?;
         let documents = (count < documents).then(|| parts.take(count)).transpose()?;
-        Ok(Block { rows, presence, firsts, documents })
+        Ok(Block { base: 0, rows, presence, firsts, documents })
     }
 }
 
@@ -182,6 +221,14 @@ impl Entries for Codes {
         let (start, first_row) = self.starts[number as usize];
         self.read_block(number, first_row, &mut Parts(&self.blocks[start..]))
             .expect("every block was read before")
+    }
+
+    fn entries_by(&self, rows: u32, number: u32) -> Block<'_> {
+        if rows == BLOCK_ROWS {
+            return self.block_of_entries(number);
+        }
+        let basis = self.basis().expect("only codes with a basis have wide blocks");
+        self.wide[number as usize].block(number * WIDE_ROWS, basis, &self.planes)
     }
 
     fn has_basis(&self) -> bool {

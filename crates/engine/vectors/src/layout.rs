@@ -28,7 +28,9 @@ pub const PLANAR_MAGIC: u32 = 0xffff_ff03;
 
 /// Without a basis a query is coded anew for each block, so blocks must not be small.
 pub const BLOCK_ROWS: u32 = 16_384;
-const _: () = assert!(BLOCK_ROWS <= 1 << u16::BITS, "a document's number is stored in 16 bits");
+/// A [wide block](crate::wide) has so many documents. It is not stored.
+pub const WIDE_ROWS: u32 = 4 * BLOCK_ROWS;
+const _: () = assert!(WIDE_ROWS <= 1 << u16::BITS, "a document's number has 16 bits");
 
 /// Well above the length of the longest vector that can be admitted.
 const MAX_MEASURE: f32 = 1e16;

@@ -20,13 +20,14 @@ mod prefix;
 mod row_map;
 mod split;
 mod whole;
+mod wide;
 
 pub use basis::Basis;
 pub use block::{Block, CodedQuery, Request, UpperBounds};
 pub use builder::Builder;
 pub use codes::{Codes, Head};
 pub use contenders::Contenders;
-pub use layout::BLOCK_ROWS;
+pub use layout::{BLOCK_ROWS, WIDE_ROWS};
 pub use planar::{LatePlanes, PlaneBytes, Planes, RotatedQueries};
 pub use row_map::RowMap;
 

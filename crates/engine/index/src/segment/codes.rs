@@ -93,7 +93,8 @@ fn read_in_place(sections: &Sections, all: &Bytes, dimensions: u32, entries: u32
 /// The most memory that [`read`] takes, which is with all planes pinned. Only the basis tells how many are.
 pub(super) fn memory_to_read(sections: &Sections) -> u64 {
     let bytes_of = |plane| section_names(plane).iter().map(|name| sections.bytes(name)).sum::<u64>();
-    sections.bytes(CODES) + (0..).map(bytes_of).take_while(|&bytes| bytes > 0).sum::<u64>()
+    let planes: u64 = (0..).map(bytes_of).take_while(|&bytes| bytes > 0).sum();
+    sections.bytes(CODES) + planes + planes / Codes::PLANE_BYTES_PER_WIDE_BYTE as u64
 }
 
 /// About how much memory [`write`] and the new codes take because of one input. All planes are built in memory.

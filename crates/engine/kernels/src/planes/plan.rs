@@ -109,6 +109,11 @@ impl<'a> Demand<'a> {
         Self { forecast, groups, density, has_gaps, presence: 1.0, least_share: 1.0 }
     }
 
+    /// For a request that wants the same rows as this one.
+    pub fn for_another(&self, forecast: &'a Forecast) -> Self {
+        Self { forecast, groups: self.groups.clone(), ..*self }
+    }
+
     pub fn expect(&mut self, threshold: i32, planned: &Range<usize>) {
         self.presence = overlap(&self.groups, planned).len() as f32 / planned.len() as f32;
         self.least_share = power(self.forecast.origin() - threshold as f32 * self.forecast.per_scale);

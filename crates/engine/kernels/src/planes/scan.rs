@@ -16,7 +16,7 @@ use crate::tiles::Line;
 const WINDOW_GROUPS: usize = 8;
 /// A plan holds for this many times the groups that its youngest query has seen, within a window and the limit below.
 const PLAN_GROWTH: usize = 3;
-const MAX_PLANNED_GROUPS: usize = 256;
+const MAX_PLANNED_GROUPS: usize = 1024;
 
 struct Scan<'a> {
     isa: Isa,
@@ -25,11 +25,12 @@ struct Scan<'a> {
     planes: &'a [Plane<'a>],
     requests: &'a [PlaneRequest<'a>],
     demands: Vec<Demand<'a>>,
-    /// The requests of the dense part, the deepest first.
+    /// The requests of the dense part, a pack after another, the deepest first.
     slots: Vec<Slot<'a>>,
     packs: Vec<PlannedPack>,
-    /// The lines of a group that are fetched ahead. Those before the first pack's are fetched while a group is loaded.
+    /// The lines of a group that are fetched ahead. So many of the first are fetched while a group is loaded.
     fetched: Vec<*const Line>,
+    fetched_first: usize,
     streamed: usize,
     starts: Vec<Start>,
     /// For each slot.
@@ -43,6 +44,8 @@ struct PlannedPack {
     slots: Range<usize>,
     /// The groups in which any of its slots wants a row.
     groups: Range<usize>,
+    /// Whether its slots want rows in most of the planned groups.
+    is_broad: bool,
     fetched: Range<usize>,
 }
 
@@ -72,12 +75,17 @@ pub(super) fn scan(
     assert!(planes.iter().all(|it| it.codes.len() == rows && it.measures.len() == rows), "planes are alike");
     assert!(requests.iter().all(|it| it.query.isa == isa), "a query is coded for the kernel that scans");
     requests.iter().for_each(|it| it.query.prefetch());
-    let mut demands = Vec::with_capacity(requests.len());
+    let mut demands = Vec::<Demand>::with_capacity(requests.len());
     isa.vectorize(
         #[inline(always)]
         || {
             for PlaneRequest { query, wanted, .. } in requests {
-                demands.push(Demand::new(&query.forecast, &wanted[..wanted.len().min(rows / GROUP_ROWS)]));
+                // Unfiltered searches share their bits, which are then counted once.
+                let same = requests.iter().zip(&demands).find(|(it, _)| std::ptr::eq(it.wanted, *wanted));
+                demands.push(match same {
+                    Some((_, same)) => same.for_another(&query.forecast),
+                    None => Demand::new(&query.forecast, &wanted[..wanted.len().min(rows / GROUP_ROWS)]),
+                });
             }
         },
     );
@@ -95,6 +103,7 @@ pub(super) fn scan(
         slots,
         packs,
         fetched,
+        fetched_first: 0,
         streamed: 0,
         starts,
         outlets,
@@ -125,7 +134,7 @@ impl Scan<'_> {
         flat.arrange(self.kernel, self.requests);
         let mut is_flat = vec![false; self.starts.len()];
         flat.slots.iter().for_each(|it| is_flat[it.request] = true);
-        let alone = self.arrange(&is_flat);
+        let alone = self.arrange(&is_flat, &groups);
         self.share_fetches();
         for first in groups.clone().step_by(WINDOW_GROUPS) {
             let window = first..groups.end.min(first + WINDOW_GROUPS);
@@ -163,24 +172,35 @@ impl Scan<'_> {
     }
 
     /// Fills the slots, and returns the other requests that are not flat.
-    fn arrange(&mut self, is_flat: &[bool]) -> Vec<usize> {
+    fn arrange(&mut self, is_flat: &[bool], planned: &Range<usize>) -> Vec<usize> {
         let mut requests = Vec::from_iter((0..self.starts.len()).filter(|&it| !is_flat[it]));
         requests.sort_unstable_by_key(|&it| Reverse(self.starts[it].depth));
         let alone = requests.split_off(requests.partition_point(|&it| self.starts[it].depth > 0));
+        // A pack is multiplied wherever any of its slots wants a row. So one that wants few groups, as a search in a
+        // matter does, shares a pack only with others that want the same.
+        let few_groups = |&request: &usize| {
+            let groups = overlap(&self.demands[request].groups, planned);
+            (2 * groups.len() <= planned.len()).then_some((groups.start, groups.end))
+        };
+        requests.sort_by_key(few_groups);
+        let alike = requests.chunk_by(|a, b| few_groups(a) == few_groups(b));
+        let mut packs = Vec::from_iter(alike.flat_map(|alike| alike.chunks(self.shape.pack)));
+        packs.sort_by_key(|pack| Reverse(self.starts[pack[0]].depth));
         self.slots.clear();
         self.packs.clear();
-        for pack in requests.chunks(self.shape.pack) {
+        for pack in packs {
             let depth = self.starts[pack[0]].depth;
             let slots = self.slots.len()..self.slots.len() + pack.len();
             self.slots.extend(pack.iter().map(|&it| Slot::new(self.requests[it].query, it, depth)));
             self.packs.push(PlannedPack {
                 slots,
                 groups: hull(pack.iter().map(|&it| &self.demands[it])),
+                is_broad: few_groups(&pack[0]).is_none(),
                 fetched: 0..0,
             });
             pack.iter().for_each(|&it| self.starts[it].deepen(depth, self.planes.len()));
         }
-        self.kernel.arrange(&self.slots);
+        self.kernel.arrange(&Vec::from_iter(self.packs.iter().map(|it| &self.slots[it.slots.clone()])));
         self.left.resize(WINDOW_GROUPS * self.slots.len(), 0);
         let outlet = |it: &Slot| Outlet {
             wanted: self.requests[it.request].wanted,
@@ -193,16 +213,17 @@ impl Scan<'_> {
         alone
     }
 
-    /// Each pack fetches lines in proportion to its depth, as far as it can.
+    /// Each broad pack fetches lines in proportion to its depth, as far as it can.
     fn share_fetches(&mut self) {
         let depth = |pack: &PlannedPack| self.slots[pack.slots.start].depth;
         self.fetched.clear();
         self.fetched.extend(first_lines(&self.planes[..self.streamed]));
-        let cuts: usize = self.packs.iter().map(depth).sum();
+        let cuts: usize = self.packs.iter().filter(|it| it.is_broad).map(depth).sum();
         let lines = self.fetched.len().min(cuts * self.shape.fetches_per_cut);
-        let place = |cuts_before: usize| self.fetched.len() - lines + lines * cuts_before / cuts;
+        self.fetched_first = self.fetched.len() - lines;
+        let place = |cuts_before: usize| self.fetched_first + lines * cuts_before / cuts;
         let mut cuts_before = 0;
-        for pack in &mut self.packs {
+        for pack in self.packs.iter_mut().filter(|it| it.is_broad) {
             pack.fetched = place(cuts_before)..place(cuts_before + depth(pack));
             cuts_before += depth(pack);
         }
@@ -211,7 +232,7 @@ impl Scan<'_> {
     /// The dense part of one window.
     #[inline(never)]
     fn multiply(&mut self, window: Range<usize>) {
-        let fetched_first = &self.fetched[..self.packs[0].fetched.start];
+        let fetched_first = &self.fetched[..self.fetched_first];
         self.left.fill(0);
         for (slot, outlet) in self.slots.iter_mut().zip(&mut self.outlets) {
             let threshold = self.pairs.thresholds[slot.request];

@@ -151,7 +151,7 @@ fn check_dense_test(chance: &mut Chance, isa: Isa, kernel: &mut dyn Kernel) {
         slot.aim_at(&query.coded, thresholds[thresholds.len() - 1]);
     }
     let (planes, mut passing) = (rows.planes(), vec![u64::MAX; slots.len()]);
-    kernel.arrange(&slots);
+    kernel.arrange(&[&slots]);
     kernel.begin_window();
     kernel.load(&planes, 1, Default::default());
     kernel.test(
@@ -184,8 +184,10 @@ fn check_scan(chance: &mut Chance, isa: Isa, kernel: &mut dyn Kernel, together: 
     let rows = Rows::new(chance, count);
     let depth = 2 * (1 + chance.below(PLANES));
     let queries = Vec::from_iter((0..together).map(|_| Query::new(chance, isa, &rows)));
-    let wanted = Vec::from_iter(queries.iter().map(|_| wanted_rows(chance, count)));
-    let requests = Vec::from_iter(queries.iter().zip(&wanted).map(|(query, wanted)| {
+    // Requests often want the very same rows.
+    let sets = Vec::from_iter((0..chance.one_of(&[2, 5, 200])).map(|_| wanted_rows(chance, count)));
+    let requests = Vec::from_iter(queries.iter().map(|query| {
+        let wanted = &sets[chance.below(sets.len())];
         let threshold = rows.bounds(chance.below(count), &query.close, depth)[1];
         PlaneRequest {
             query: &query.coded,

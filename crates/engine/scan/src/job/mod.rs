@@ -82,6 +82,8 @@ pub struct Job {
     pub is_tiny: bool,
     /// Whether its outcome says what each hit's text score is made of.
     pub counts_terms: bool,
+    /// Whether the node was [crowded](Settings::crowd_per_thread) when it came.
+    pub is_crowded: bool,
     pub shards: Arc<Shards>,
     pub settings: Settings,
     pub context: Arc<RequestContext>,
@@ -138,6 +140,7 @@ impl Job {
         Self {
             is_tiny: is_plain && tiny::is_short(&shards, &query, &required),
             counts_terms: false,
+            is_crowded: false,
             text_side: TextSide::new(&query, required, &room),
             best_text_search: OnceLock::new(),
             best_texts: OnceLock::new(),
@@ -292,7 +295,7 @@ impl Job {
         (self.begun.load(Relaxed) as f64 / self.plan().documents.max(1) as f64) as f32
     }
 
-    fn has_vector(&self) -> bool {
+    pub fn has_vector(&self) -> bool {
         matches!(self.query.ranking, Ranking::Vector(_) | Ranking::Sum { .. })
     }
 
@@ -318,7 +321,8 @@ impl Job {
             if let Some(confirming) = Confirming::new(&passing) {
                 assert!(self.confirming.set(confirming).is_ok(), "one turn ends the filtering");
             }
-            let mut plan = Plan::new(&self.shards, &self.query, self.settings.slice_rows, passing)?;
+            let is_wide = |documents| self.is_crowded && self.may_share(documents);
+            let mut plan = Plan::new(&self.shards, &self.query, &self.settings, passing, is_wide)?;
             self.best_texts.get().into_iter().for_each(|texts| texts.deal_to(&mut plan.slices));
             // A predicted cutoff relies on each node's beginning at a random slice.
             let first = self.advisor.seed() as usize % plan.slices.len().max(1);
@@ -328,14 +332,7 @@ impl Job {
             if sweeps && let Some(scouted) = self.scout(&plan) {
                 self.speculate(scouted);
             }
-            // A small scan would wait longer for others than it takes alone, and one with many terms, or one that
-            // streams planes from the disk, would hold the others up.
-            let is_long = plan.documents >= self.turn_documents().into();
-            let is_shared = self.settings.threads > 0
-                && sweeps
-                && is_long
-                && self.terms() <= MAX_SHARED_TERMS
-                && !self.may_stream();
+            let is_shared = sweeps && self.may_share(plan.documents);
             // This is set before the plan, since a turn that was queued for the filter may begin at any time.
             self.next_slice.store(if is_shared { plan.slices.len() } else { 0 }, Relaxed);
             assert!(self.plan.set(plan).is_ok(), "one turn ends the filtering");
@@ -364,6 +361,15 @@ impl Job {
             }
         }
         Ok(Next::Turns(self.slices_left() + self.rescore_queue.lock().turns_due()))
+    }
+
+    /// Whether its sweeps of so many documents may be shared. A small scan would wait longer for others than it takes
+    /// alone, and one with many terms, or one that streams planes from the disk, would hold the others up.
+    fn may_share(&self, documents: u64) -> bool {
+        self.settings.threads > 0
+            && documents >= self.turn_documents().into()
+            && self.terms() <= MAX_SHARED_TERMS
+            && !self.may_stream()
     }
 
     /// A turn of the work that comes before the plan.

@@ -4,7 +4,7 @@
 //! small segment has of a matter, which cost less to read than the query costs to code. No bound is involved.
 
 use tideline_model::{Ranking, Result, Score};
-use tideline_vectors::{BLOCK_ROWS, Contenders};
+use tideline_vectors::Contenders;
 
 use super::Job;
 use crate::plan::Slice;
@@ -36,8 +36,8 @@ impl Job {
     pub(super) fn score_unswept(&self, slice: &Slice) -> Result<bool> {
         let segment = &self.segments()[slice.segment as usize];
         let codes = segment.codes().expect("the plan checked the dimensions");
-        let block = codes.block(slice.passing.bounds().start / BLOCK_ROWS);
-        let has_vector = |&it: &u32| block.presence()[(it % BLOCK_ROWS / 64) as usize] >> (it % 64) & 1 == 1;
+        let block = codes.block_around(slice.passing.bounds());
+        let has_vector = |&it: &u32| block.has_vector(it - block.base());
         let ordinals = Vec::from_iter(slice.passing.iter().filter(has_vector));
         let dots = segment.begin_dots(self.settings.isa, self.vector(), &ordinals, &Contenders::default())?;
         if !dots.are_complete() {

@@ -11,3 +11,4 @@ mod seeds;
 mod sharing;
 mod sorted;
 mod twin;
+mod wide;

@@ -38,6 +38,12 @@ impl<F: Fn(u32) -> bool + Send + Sync> Advisor for Watcher<F> {
     }
 }
 
+impl<F> Watcher<F> {
+    pub fn reports(&self) -> u32 {
+        self.reports.load(SeqCst)
+    }
+}
+
 pub fn watcher<F: Fn(u32) -> bool>(on_report: F) -> Arc<Watcher<F>> {
     Arc::new(Watcher { on_report, reports: AtomicU32::new(0), cancelled: AtomicBool::new(false) })
 }

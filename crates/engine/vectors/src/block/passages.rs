@@ -30,6 +30,9 @@ pub(crate) trait Entries: Sync {
     /// The block that starts at entry `number * BLOCK_ROWS`.
     fn block_of_entries(&self, number: u32) -> Block<'_>;
 
+    /// The block that starts at entry `number * rows`. It is a wide one if `rows` is more than `BLOCK_ROWS`.
+    fn entries_by(&self, rows: u32, number: u32) -> Block<'_>;
+
     fn has_basis(&self) -> bool;
 }
 
@@ -48,6 +51,8 @@ pub struct Rows<'a> {
     codes: &'a dyn Entries,
     /// Each document's first entry, and then the end of the last one's.
     starts: &'a [u32],
+    /// How many entries each of their blocks has.
+    block_entries: u32,
 }
 
 /// A query, for each block of entries that a block of documents reaches into. A sweep seldom needs more
@@ -90,11 +95,9 @@ impl Passages {
         }
         let starts = [0].into_iter().chain(map.entry_ends()).collect();
         let passages = Self { starts, presence: presence.into(), firsts: Box::default() };
-        let blocks = 0..map.documents().div_ceil(BLOCK_ROWS);
-        Self {
-            firsts: blocks.flat_map(|number| passages.rows(codes, number).first_duplicates()).collect(),
-            ..passages
-        }
+        let bases = (0..map.documents()).step_by(BLOCK_ROWS as usize);
+        let blocks = bases.map(|base| passages.rows(codes, base..base + BLOCK_ROWS, BLOCK_ROWS));
+        Self { firsts: blocks.flat_map(|rows| rows.first_duplicates()).collect(), ..passages }
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -109,23 +112,31 @@ impl Passages {
         self.starts[document as usize]
     }
 
-    pub fn block<'a>(&'a self, codes: &'a dyn Entries, number: u32) -> Block<'a> {
-        let (rows, first) = (self.rows(codes, number), (number * BLOCK_ROWS) as usize);
-        let count = rows.documents() as usize;
+    /// The block that starts at document `number * documents`, made up from blocks of so many `entries`.
+    pub fn block<'a>(
+        &'a self,
+        codes: &'a dyn Entries,
+        number: u32,
+        documents: u32,
+        entries: u32,
+    ) -> Block<'a> {
+        let base = number * documents;
+        let rows = self.rows(codes, base..base + documents, entries);
+        let (first, count) = (base as usize, rows.documents() as usize);
         let (presence, firsts) =
             (&self.presence[first / 64..][..count.div_ceil(64)], &self.firsts[first..][..count]);
-        Block { rows: block::Rows::Passages(rows), presence, firsts, documents: None }
+        Block { base, rows: block::Rows::Passages(rows), presence, firsts, documents: None }
     }
 
-    fn rows<'a>(&'a self, codes: &'a dyn Entries, number: u32) -> Rows<'a> {
-        let starts = &self.starts[(number * BLOCK_ROWS) as usize..];
-        Rows { codes, starts: &starts[..starts.len().min(BLOCK_ROWS as usize + 1)] }
+    fn rows<'a>(&'a self, codes: &'a dyn Entries, documents: Range<u32>, block_entries: u32) -> Rows<'a> {
+        let starts = &self.starts[documents.start as usize..];
+        Rows { codes, starts: &starts[..starts.len().min(documents.len() + 1)], block_entries }
     }
 }
 
 impl Rows<'_> {
     pub fn code_query(&self, isa: Isa, query: &[f32], rotated: &RotatedQueries) -> CodedQuery {
-        let blocks = blocks_of(self.entries(0..self.documents()));
+        let blocks = self.blocks_of(self.entries(0..self.documents()));
         if !self.codes.has_basis() {
             return CodedQuery {
                 isa,
@@ -133,8 +144,7 @@ impl Rows<'_> {
                 by_block: blocks.map(|_| OnceCell::new()).collect(),
             };
         }
-        let coded =
-            blocks.map(|number| self.codes.block_of_entries(number).code_query(isa, query, rotated).into());
+        let coded = blocks.map(|number| self.block(number).code_query(isa, query, rotated).into());
         CodedQuery { isa, query: Vec::new(), by_block: coded.collect() }
     }
 
@@ -142,16 +152,16 @@ impl Rows<'_> {
     pub fn sweep(&self, isa: Isa, requests: &[Request], visit: &mut dyn FnMut(usize, u32, [f32; 2]) -> f32) {
         let Some(documents) = self.hull(requests.iter().map(|it| it.wanted)) else { return };
         let mut all = Vec::from_iter(requests.iter().map(Progress::new));
-        for number in blocks_of(self.entries(documents)) {
+        for number in self.blocks_of(self.entries(documents)) {
             let wanted = Vec::from_iter(all.iter().map(|progress| self.widened(&progress.unseen, number)));
             let of_entries = requests.iter().zip(&wanted).zip(&all).map(|((request, wanted), progress)| {
                 let coded = self.coded_for(request.coded.passages(), number);
                 Request { coded, wanted, threshold: progress.threshold }
             });
-            self.codes.block_of_entries(number).sweep(isa, &Vec::from_iter(of_entries), |place, uppers| {
+            self.block(number).sweep(isa, &Vec::from_iter(of_entries), |place, uppers| {
                 let progress = &mut all[place];
                 uppers.closely_following(progress.threshold, |entry, bounds| {
-                    let entry = number * BLOCK_ROWS + entry;
+                    let entry = number * self.block_entries + entry;
                     let document = self.owner(entry);
                     if bounds[0] <= progress.threshold && progress.waiting.len() < MAX_WAITING {
                         progress.waiting.push((document, bounds));
@@ -174,9 +184,10 @@ impl Rows<'_> {
     pub fn close_bounds(&self, coded: &CodedQuery, document: u32) -> [f32; 2] {
         let entries = self.entries(document..document + 1);
         let mut largest = [f32::NEG_INFINITY; 2];
-        for number in blocks_of(entries.clone()) {
-            let (block, coded) = (self.codes.block_of_entries(number), self.coded_for(coded, number));
-            let each = within_block(entries.clone(), number).map(|entry| block.close_bounds(coded, entry));
+        for number in self.blocks_of(entries.clone()) {
+            let (block, coded) = (self.block(number), self.coded_for(coded, number));
+            let each =
+                self.within_block(entries.clone(), number).map(|entry| block.close_bounds(coded, entry));
             largest = each.fold(largest, larger);
         }
         largest
@@ -185,11 +196,12 @@ impl Rows<'_> {
     /// Bounds on a document's score, given the close `bounds` of one of its entries.
     fn with_siblings(&self, coded: &CodedQuery, document: u32, known: u32, mut bounds: [f32; 2]) -> [f32; 2] {
         let entries = self.entries(document..document + 1);
-        for number in blocks_of(entries.clone()) {
-            let siblings =
-                within_block(entries.clone(), number).filter(|it| number * BLOCK_ROWS + it != known);
+        for number in self.blocks_of(entries.clone()) {
+            let siblings = self
+                .within_block(entries.clone(), number)
+                .filter(|it| number * self.block_entries + it != known);
             let siblings = Vec::from_iter(siblings.map(|entry| (entry, bounds[0])));
-            let (block, coded) = (self.codes.block_of_entries(number), self.coded_for(coded, number));
+            let (block, coded) = (self.block(number), self.coded_for(coded, number));
             block.bound_each(coded, &siblings, |_, sibling| bounds = larger(bounds, sibling));
         }
         bounds
@@ -199,12 +211,12 @@ impl Rows<'_> {
         let Some(hull) = self.hull([wanted].into_iter()).filter(|_| self.codes.has_basis()) else {
             return Vec::new();
         };
-        let numbers = blocks_of(self.entries(hull));
+        let numbers = self.blocks_of(self.entries(hull));
         let each = count.div_ceil(numbers.len().max(1));
         let mut documents = Vec::from_iter(numbers.take(count).flat_map(|number| {
-            let (block, coded) = (self.codes.block_of_entries(number), self.coded_for(coded, number));
+            let (block, coded) = (self.block(number), self.coded_for(coded, number));
             let entries = block.most_promising(coded, &self.widened(wanted, number), each);
-            entries.into_iter().map(move |entry| self.owner(number * BLOCK_ROWS + entry))
+            entries.into_iter().map(move |entry| self.owner(number * self.block_entries + entry))
         }));
         documents.sort_unstable();
         documents.dedup();
@@ -220,18 +232,30 @@ impl Rows<'_> {
         self.starts[documents.start as usize]..self.starts[documents.end as usize]
     }
 
+    fn block(&self, number: u32) -> Block<'_> {
+        self.codes.entries_by(self.block_entries, number)
+    }
+
+    /// The numbers of the blocks that hold these entries.
+    fn blocks_of(&self, entries: Range<u32>) -> Range<u32> {
+        entries.start / self.block_entries..entries.end.div_ceil(self.block_entries)
+    }
+
+    /// Those of the entries that lie in a block, by their places there.
+    fn within_block(&self, entries: Range<u32>, number: u32) -> Range<u32> {
+        let [start, end] = [entries.start, entries.end]
+            .map(|it| it.saturating_sub(number * self.block_entries).min(self.block_entries));
+        start..end
+    }
+
     /// The document of an entry. One before or after all of this block's counts as its first or its last document's.
     fn owner(&self, entry: u32) -> u32 {
         self.starts[1..self.documents() as usize].partition_point(|&start| start <= entry) as u32
     }
 
     fn coded_for<'c>(&self, coded: &'c CodedQuery, number: u32) -> &'c block::CodedQuery {
-        coded.by_block[(number - self.starts[0] / BLOCK_ROWS) as usize].get_or_init(|| {
-            self.codes.block_of_entries(number).code_query(
-                coded.isa,
-                &coded.query,
-                &RotatedQueries::default(),
-            )
+        coded.by_block[(number - self.starts[0] / self.block_entries) as usize].get_or_init(|| {
+            self.block(number).code_query(coded.isa, &coded.query, &RotatedQueries::default())
         })
     }
 
@@ -245,15 +269,16 @@ impl Rows<'_> {
 
     /// A bit for each entry of one block of entries, given a bit for each document.
     fn widened(&self, documents: &[u64], number: u32) -> Vec<u64> {
-        let [first, last] = [0, BLOCK_ROWS - 1].map(|entry| self.owner(number * BLOCK_ROWS + entry) / 64);
-        let (mut entries, mut end) = (vec![0; BLOCK_ROWS as usize / 64], 0);
+        let [first, last] =
+            [0, self.block_entries - 1].map(|entry| self.owner(number * self.block_entries + entry) / 64);
+        let (mut entries, mut end) = (vec![0; self.block_entries as usize / 64], 0);
         for (base, mut word) in (first..=last).filter_map(|it| Some((64 * it, *documents.get(it as usize)?)))
         {
             while word != 0 {
                 let start = word.trailing_zeros();
                 let stop = start + (word >> start).trailing_ones();
                 let [from, to] = [start, stop].map(|bit| self.documents().min(base + bit));
-                let run = within_block(self.entries(from..to), number);
+                let run = self.within_block(self.entries(from..to), number);
                 end = run.end;
                 set_bits(&mut entries, run);
                 word &= u64::MAX.unbounded_shl(stop);
@@ -266,11 +291,11 @@ impl Rows<'_> {
     /// For each document, an earlier one whose passages are all the same as its own, or else itself. Equal first
     /// passages only name a candidate.
     fn first_duplicates(&self) -> Vec<u16> {
-        let numbers = blocks_of(self.entries(0..self.documents()));
-        let blocks = Vec::from_iter(numbers.clone().map(|number| self.codes.block_of_entries(number)));
+        let numbers = self.blocks_of(self.entries(0..self.documents()));
+        let blocks = Vec::from_iter(numbers.clone().map(|number| self.block(number)));
         let original = |entry: u32| {
-            let (number, place) = (entry / BLOCK_ROWS, entry % BLOCK_ROWS);
-            number * BLOCK_ROWS + blocks[(number - numbers.start) as usize].first_duplicate(place)
+            let (number, place) = (entry / self.block_entries, entry % self.block_entries);
+            number * self.block_entries + blocks[(number - numbers.start) as usize].first_duplicate(place)
         };
         let originals = |document: u32| self.entries(document..document + 1).map(original);
         let first_duplicate = |document: u32| {
@@ -318,18 +343,6 @@ impl Progress {
 /// Bounds on the larger of two scores.
 fn larger(a: [f32; 2], b: [f32; 2]) -> [f32; 2] {
     [a[0].max(b[0]), a[1].max(b[1])]
-}
-
-/// The numbers of the blocks that hold these entries.
-fn blocks_of(entries: Range<u32>) -> Range<u32> {
-    entries.start / BLOCK_ROWS..entries.end.div_ceil(BLOCK_ROWS)
-}
-
-/// Those of the entries that lie in a block, by their places there.
-fn within_block(entries: Range<u32>, number: u32) -> Range<u32> {
-    let [start, end] =
-        [entries.start, entries.end].map(|it| it.saturating_sub(number * BLOCK_ROWS).min(BLOCK_ROWS));
-    start..end
 }
 
 fn set_bits(words: &mut [u64], Range { mut start, end }: Range<u32>) {

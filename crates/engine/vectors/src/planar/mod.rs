@@ -53,6 +53,39 @@ pub struct Rows<'a> {
     outlier_codes: Option<whole::Rows<'a>>,
 }
 
+/// The rows of neighbouring blocks, with the padding between them. Only the outliers are copied.
+pub struct Joined {
+    place: Range<usize>,
+    outliers: Vec<u16>,
+    outlier_codes: whole::Joined,
+}
+
+impl Joined {
+    pub fn new(blocks: &[Rows]) -> Self {
+        let place = blocks.first().zip(blocks.last()).map_or(0..0, |(a, b)| a.first..b.first + b.count);
+        let mut outliers = Vec::with_capacity(blocks.iter().map(|it| it.outliers.len()).sum());
+        for rows in blocks {
+            outliers.extend(
+                rows.outliers.iter().map(|&row| (rows.first - place.start + usize::from(row)) as u16),
+            );
+        }
+        let outlier_codes =
+            whole::Joined::new(&Vec::from_iter(blocks.iter().filter_map(|it| it.outlier_codes)));
+        Self { place, outliers, outlier_codes }
+    }
+
+    pub fn rows<'a>(&'a self, basis: &'a Basis, planes: &'a Planes) -> Option<Rows<'a>> {
+        let Self { place, outliers, outlier_codes } = self;
+        let (first, count, outlier_codes) =
+            (place.start, place.len(), outlier_codes.rows(basis.rotation.axis()));
+        (count > 0).then_some(Rows { basis, planes, first, count, outliers, outlier_codes })
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&self.outliers[..]) + self.outlier_codes.heap_bytes()
+    }
+}
+
 impl RotatedQueries {
     /// Starts to fetch what a sweep needs first.
     #[inline]

@@ -51,6 +51,29 @@ pub struct Rows<'a> {
     measures: &'a [Measures],
 }
 
+/// A copy of the rows of several blocks that have one axis.
+pub struct Joined {
+    codes: Vec<u8>,
+    measures: Vec<Measures>,
+}
+
+impl Joined {
+    pub fn new(blocks: &[Rows]) -> Self {
+        Self {
+            codes: Vec::from_iter(blocks.iter().map(|it| it.codes)).concat(),
+            measures: Vec::from_iter(blocks.iter().map(|it| it.measures)).concat(),
+        }
+    }
+
+    pub fn rows<'a>(&'a self, axis: &'a [f32]) -> Option<Rows<'a>> {
+        (!self.measures.is_empty()).then_some(Rows { axis, codes: &self.codes, measures: &self.measures })
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.codes.len() + size_of_val(&self.measures[..])
+    }
+}
+
 impl<'a> Rows<'a> {
     pub fn read(parts: &mut Parts<'a>, dimensions: usize, count: usize) -> Result<Self> {
         let axis = parts.take(dimensions)?;

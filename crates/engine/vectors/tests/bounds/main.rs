@@ -5,3 +5,4 @@ mod format;
 mod harness;
 mod late_planes;
 mod planar;
+mod wide;

@@ -99,7 +99,8 @@ impl Kernel for Lone {
         Shape { pack: 1, takes_whole_planes: true, cut_ns: 0.18, fetches_per_cut: ROWS }
     }
 
-    fn arrange(&mut self, slots: &[Slot]) {
+    fn arrange(&mut self, packs: &[&[Slot]]) {
+        let slots = packs.concat();
         assert!(slots.len() <= 1, "it holds one query");
         let cuts = slots.iter().flat_map(|slot| cast_slice::<_, NarrowCut>(slot.words));
         let widen = |cut: &NarrowCut| {

@@ -41,8 +41,8 @@ pub(super) type FlatSums = [[i32; FLAT_PACK]; GROUP_ROWS];
 pub(super) trait Kernel {
     fn shape(&self) -> Shape;
 
-    /// Takes note of the slots of a new plan.
-    fn arrange(&mut self, _slots: &[Slot]) {}
+    /// Takes note of the packs of a new plan. Any of them may be short.
+    fn arrange(&mut self, _packs: &[&[Slot]]) {}
 
     /// Between this call and [`Self::end_window`], the thread does nothing but load and test.
     fn begin_window(&mut self) {}

@@ -92,10 +92,10 @@ impl<Unit: TileUnit> Kernel for Tiled<Unit> {
         Shape { pack: PACK, takes_whole_planes: true, cut_ns: 0.02, fetches_per_cut: GROUP_ROWS }
     }
 
-    fn arrange(&mut self, slots: &[Slot]) {
+    fn arrange(&mut self, packs: &[&[Slot]]) {
         self.queries.clear();
         self.firsts.clear();
-        for pack in slots.chunks(PACK) {
+        for pack in packs {
             assert!(pack[0].depth.is_multiple_of(2), "a tile is a whole plane");
             let first = self.queries.len();
             self.firsts.push(first);
@@ -291,7 +291,7 @@ pub fn agrees_with_twin(unit: impl TileUnit) -> bool {
 
 fn run_trial(mut kernel: Tiled<impl TileUnit>, planes: &[Plane], slots: &[Slot]) -> Vec<u64> {
     let mut results = Vec::new();
-    kernel.arrange(slots);
+    kernel.arrange(&Vec::from_iter(slots.chunks(PACK)));
     for (number, slots) in slots.chunks(PACK).enumerate() {
         let mut passing = vec![u64::MAX; slots.len()];
         let pack = Pack { planes, group: 0, number, slots, ahead: Default::default() };

@@ -8,9 +8,9 @@ use std::ops::Range;
 
 use tideline_index::SegmentView;
 use tideline_kernels::{Isa, prefetch};
-use tideline_model::{Result, Score};
+use tideline_model::{Held, Result, Score};
 use tideline_postings::DocSet;
-use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery, Request};
+use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery, Request, WIDE_ROWS};
 
 use super::Job;
 use super::best_texts::BestText;
@@ -23,7 +23,7 @@ use sum::SumScan;
 pub use sum::vector_too_low;
 
 /// Every word of a block's bits.
-const ALL_WORDS: Range<usize> = 0..BLOCK_ROWS as usize / 64;
+const ALL_WORDS: Range<usize> = 0..WIDE_ROWS as usize / 64;
 
 /// One job's part in the sweep of one slice.
 pub struct SweepQuery<'a> {
@@ -46,6 +46,8 @@ pub struct SweepOutput {
     sum: Option<SumScan>,
     /// How many of the survivors came from earlier parts of the sweep.
     earlier: usize,
+    /// The memory for lists that outgrow those of a narrow slice.
+    held: Option<Held>,
 }
 
 /// Sweeps a slice for one job. The caller must then [deliver](SweepQuery::deliver) the output.
@@ -118,6 +120,7 @@ fn fill(queries: &[SweepQuery], outputs: &mut [SweepOutput], words: Range<usize>
             }),
             Some(sum) => sum.take(&uppers, query, &mut output.shortlist),
         }
+        output.reserve_if_long(query.job);
         output.threshold()
     });
 }
@@ -125,7 +128,7 @@ fn fill(queries: &[SweepQuery], outputs: &mut [SweepOutput], words: Range<usize>
 /// A bit for each document of the block that is in the slice and has a vector.
 pub fn wanted_in(block: &Block, slice: &Slice) -> Vec<u64> {
     let bounds = slice.passing.bounds();
-    let base = bounds.start - bounds.start % BLOCK_ROWS;
+    let base = block.base();
     let mut wanted = block.presence()[..(bounds.end - base).div_ceil(64) as usize].to_vec();
     slice.passing.keep_members(base / 64, &mut wanted);
     wanted
@@ -140,16 +143,35 @@ impl Job {
 }
 
 impl SweepOutput {
+    /// Only mass ties and the deepest searches list so many. Without room the job fails, and lists no more.
+    #[inline]
+    fn reserve_if_long(&mut self, job: &Job) {
+        let listed = self.shortlist.survivors().len() + self.sum.as_ref().map_or(0, SumScan::kept);
+        if listed > BLOCK_ROWS as usize && self.held.is_none() {
+            let held = job.or_fail(job.room.hold(WIDE_ROWS as usize * size_of::<Survivor>()));
+            if held.is_none() {
+                self.shortlist.raise(f32::INFINITY);
+            }
+            self.held = Some(held.unwrap_or_default());
+        }
+    }
+
     /// The sweep may leave out a vector that scores below this.
     fn threshold(&self) -> f32 {
         self.sum.as_ref().map_or(self.shortlist.threshold(), SumScan::vector_needed)
     }
 }
 
-fn rows_of<'a>(job: &'a Job, slice: &Slice) -> (&'a SegmentView, Block<'a>) {
-    let segment = &job.segments()[slice.segment as usize];
+/// The block that holds all of these slices, which have one position.
+fn rows_of<'a>(slices: &[(&'a Job, &Slice)]) -> Option<(&'a SegmentView, Block<'a>)> {
+    let &(job, first) = slices.first()?;
+    let segment = &job.segments()[first.segment as usize];
     let codes = segment.codes().expect("the plan checked the dimensions");
-    (segment, codes.block(slice.passing.bounds().start / BLOCK_ROWS))
+    Some((segment, codes.block_around(hull(slices.iter().map(|(_, slice)| slice.passing.bounds())))))
+}
+
+fn hull<T: Copy + Default + Ord>(ranges: impl Iterator<Item = Range<T>>) -> Range<T> {
+    ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
 }
 
 impl<'a> SweepQuery<'a> {
@@ -161,7 +183,7 @@ impl<'a> SweepQuery<'a> {
         coded: Option<CodedQuery>,
     ) -> Self {
         let isa = job.settings.isa;
-        let base = slice.passing.bounds().start / BLOCK_ROWS * BLOCK_ROWS;
+        let base = block.base();
         let best_texts = job.best_texts.get().map_or(&[][..], |texts| texts.of(slice));
         best_texts.first().into_iter().for_each(prefetch);
         Self {
@@ -179,7 +201,7 @@ impl<'a> SweepQuery<'a> {
     fn output(&self, mut shortlist: Shortlist) -> SweepOutput {
         let sum =
             self.job.best_texts.get().map(|texts| SumScan::begin(texts.ordinary(), self, &mut shortlist));
-        SweepOutput { shortlist, sum, earlier: 0 }
+        SweepOutput { shortlist, sum, earlier: 0, held: None }
     }
 
     /// Takes a matching document, once, with its text score and the close bounds of its vector's.

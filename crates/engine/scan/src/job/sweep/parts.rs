@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tideline_vectors::{BLOCK_ROWS, CodedQuery};
 
-use super::{SweepOutput, SweepQuery, fill, rows_of, shortlists, together};
+use super::{SweepOutput, SweepQuery, fill, hull, rows_of, shortlists, together};
 use crate::job::Job;
 use crate::plan::Slice;
 
@@ -33,7 +33,7 @@ pub enum Swept<'a> {
 impl Sweep {
     /// Sweeps the next part. All the slices have one position, and each call must get the same ones.
     pub fn advance<'a>(mut self, slices: &[(&'a Job, &'a Slice)]) -> Swept<'a> {
-        let Some(rows) = slices.first().map(|&(job, slice)| rows_of(job, slice)) else {
+        let Some(rows) = rows_of(slices) else {
             return Swept::Wholly(Vec::new());
         };
         let mut coded = std::mem::take(&mut self.coded).into_iter();
@@ -55,10 +55,10 @@ impl Sweep {
 
     fn begin(&mut self, queries: &[SweepQuery]) {
         self.outputs = queries.iter().zip(shortlists(queries)).map(|(it, list)| it.output(list)).collect();
-        let hull =
-            queries.iter().map(SweepQuery::words).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
-        self.rest = hull.unwrap_or_default();
-        self.part_words = self.rest.len().div_ceil(parts(queries.iter().map(|it| it.job.query.limit)));
+        self.rest = hull(queries.iter().map(SweepQuery::words));
+        let blocks = self.rest.len().div_ceil(BLOCK_ROWS as usize / 64) as u32;
+        self.part_words =
+            self.rest.len().div_ceil(parts(queries.iter().map(|it| it.job.query.limit), blocks));
     }
 }
 
@@ -66,13 +66,15 @@ impl SweepQuery<'_> {
     /// The words of the block's bits in which its slice lies.
     pub(super) fn words(&self) -> Range<usize> {
         let Range { start, end } = self.slice.passing.bounds();
-        (start % BLOCK_ROWS / 64) as usize..(end - self.base).div_ceil(64) as usize
+        ((start - self.base) / 64) as usize..(end - self.base).div_ceil(64) as usize
     }
 }
 
-/// For searches with these limits.
-fn parts(limits: impl Iterator<Item = u32>) -> usize {
-    let queries = limits.map(|limit| (limit / HITS_PER_QUERY).clamp(1, MOST_QUERIES_PER_SEARCH) as usize);
+/// For searches with these limits, and a slice as wide as so many `blocks`. A shallow search counts once at any width,
+/// since each part costs it what wide slices are to save.
+fn parts(limits: impl Iterator<Item = u32>, blocks: u32) -> usize {
+    let weight = |limit: u32| (limit / HITS_PER_QUERY).min(MOST_QUERIES_PER_SEARCH);
+    let queries = limits.map(|limit| (blocks * weight(limit)).max(1) as usize);
     queries.sum::<usize>().div_ceil(QUERIES_PER_PART)
 }
 
@@ -83,6 +85,7 @@ mod tests {
     #[test]
     fn a_part_has_fewer_rows_the_more_deep_searches_share_it() {
         let cases = [(1, u32::MAX), (128, 1000), (16, 10_000), (17, 10_000), (128, 10_000)];
-        assert_eq!(cases.map(|(count, limit)| parts(std::iter::repeat_n(limit, count))), [1, 1, 1, 2, 8]);
+        let parts = |blocks| cases.map(|(count, limit)| parts(std::iter::repeat_n(limit, count), blocks));
+        assert_eq!([1, 4].map(parts), [[1, 1, 1, 2, 8], [1, 4, 4, 5, 32]]);
     }
 }

@@ -61,6 +61,11 @@ impl SumScan {
         self.vector_needed
     }
 
+    /// How many documents wait for their texts.
+    pub fn kept(&self) -> usize {
+        self.kept.len()
+    }
+
     fn follow(&mut self, job: &Job, shortlist: &Shortlist) {
         if shortlist.threshold() > self.threshold {
             self.threshold = shortlist.threshold();

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use tideline_vectors::BLOCK_ROWS;
 
-use super::{SweepOutput, SweepQuery};
+use super::{SweepOutput, SweepQuery, hull};
 use crate::shortlist::Survivor;
 
 /// What it costs, in nanoseconds on a Zen 5, to read and score a row for one search at its end, to read a row here, and to
@@ -23,7 +23,7 @@ const READS_PER_HIT: f64 = 1.3;
 /// Fewer survivors than this are seldom of the same rows.
 const MIN_SURVIVORS: usize = BLOCK_ROWS as usize / 8;
 
-/// A place among the queries, and one among that query's survivors.
+/// A place among the queries, and one among that query's survivors, of which a slice has one for each document at most.
 type Listing = (u16, u16);
 
 /// For the survivors of the part that has just been swept, which had these `words` of the block's bits.
@@ -39,10 +39,9 @@ pub fn score_if_shared(queries: &[SweepQuery], outputs: &mut [SweepOutput], word
     let by_row = ByRow::new(deep.iter().flat_map(|&(place, _)| {
         let numbered = (outputs[place].earlier..).zip(outputs[place].latest());
         let numbered = numbered.filter(|(_, it)| it.lower > f32::NEG_INFINITY);
-        numbered.map(move |(number, it)| (it.ordinal % BLOCK_ROWS, (place as u16, number as u16)))
+        numbered.map(move |(number, it)| (it.ordinal, (place as u16, number as u16)))
     }));
-    let rows = (0..BLOCK_ROWS).filter(|&row| !by_row.of(row).is_empty());
-    let ordinals = Vec::from_iter(rows.map(|row| queries[0].base + row));
+    let ordinals = Vec::from_iter(by_row.ordinals.clone().filter(|&ordinal| !by_row.of(ordinal).is_empty()));
     if ordinals.len() as f64 * passages * SHARED_READ_NS < deep.iter().map(|&(_, saving)| saving).sum() {
         score(queries, outputs, &by_row, &ordinals);
     }
@@ -76,7 +75,7 @@ fn score(queries: &[SweepQuery], outputs: &mut [SweepOutput], by_row: &ByRow, or
     let all_vectors = Vec::from_iter(queries.iter().map(|query| query.job.vector()));
     let (mut vectors, mut dots) = (Vec::new(), Vec::new());
     segment.visit_cached_vectors(isa, ordinals, |ordinal, passages, later| {
-        let listings = by_row.of(ordinal % BLOCK_ROWS);
+        let listings = by_row.of(ordinal);
         vectors.clear();
         vectors.extend(listings.iter().map(|&(place, _)| all_vectors[usize::from(place)]));
         dots.clear();
@@ -96,8 +95,9 @@ fn score(queries: &[SweepQuery], outputs: &mut [SweepOutput], by_row: &ByRow, or
     });
 }
 
-/// The listings of each row of a block.
+/// The listings of each of some documents.
 struct ByRow {
+    ordinals: Range<u32>,
     starts: Vec<u32>,
     listings: Vec<Listing>,
 }
@@ -105,7 +105,9 @@ struct ByRow {
 impl ByRow {
     /// A counting sort.
     fn new(all: impl Iterator<Item = (u32, Listing)> + Clone) -> Self {
-        let mut starts = vec![0; BLOCK_ROWS as usize + 1];
+        let ordinals = hull(all.clone().map(|(ordinal, _)| ordinal..ordinal + 1));
+        let all = all.map(|(ordinal, listing)| (ordinal - ordinals.start, listing));
+        let mut starts = vec![0; ordinals.len() + 1];
         all.clone().for_each(|(row, _)| starts[row as usize] += 1);
         let mut total = 0;
         for end in &mut starts {
@@ -117,10 +119,11 @@ impl ByRow {
             starts[row as usize] -= 1;
             listings[starts[row as usize] as usize] = listing;
         });
-        Self { starts, listings }
+        Self { ordinals, starts, listings }
     }
 
-    fn of(&self, row: u32) -> &[Listing] {
+    fn of(&self, ordinal: u32) -> &[Listing] {
+        let row = ordinal - self.ordinals.start;
         &self.listings[self.starts[row as usize] as usize..self.starts[row as usize + 1] as usize]
     }
 }
