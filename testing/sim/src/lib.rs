@@ -190,18 +190,25 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
     }
 }
 
+/// Small limits, and pilots in a third of the scans that ask several nodes.
+fn settings_with_pilots() -> Settings {
+    let mut settings = Settings::small();
+    (settings.search.pilots.least_nodes, settings.search.pilots.percent_when_idle) = (2, 33);
+    settings
+}
+
 fn cluster_for(scenario: Scenario, rng: SeededRng) -> Cluster {
     match scenario {
         Scenario::Shortages => shortages::limited_cluster(rng),
         Scenario::Review => {
-            let mut settings = Settings::small();
+            let mut settings = settings_with_pilots();
             settings.search.hands_over_own_frames = true;
             settings.search.least_dealt_values = 0;
             let engine =
                 || Engine::with_settings(ScanSettings { most_unswept_rows: 8, ..ScanSettings::small() });
             Cluster::with_engine(rng, settings, engine)
         }
-        _ => Cluster::new(rng, Settings::small()),
+        _ => Cluster::new(rng, settings_with_pilots()),
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use tideline_corpus::SeededRng;
 use tideline_model::{Digest, NodeId, RankKey, Score};
-use tideline_protocol::{Frame, Order, Reply, Rota};
+use tideline_protocol::{Frame, Order, Pruning, Reply, Rota, Scoring};
 use tideline_transport::{Handler, NoReply, Service, decode, encode};
 
 use crate::machine::Machine;
@@ -120,8 +120,17 @@ impl SimulatedNetwork {
             }
             _ => return,
         };
-        if let Order::Cutoff(_) | Order::LastCutoff(_) | Order::Probe = order {
-            let scores = [f32::INFINITY, f32::MAX, 1.0, 0.1, 0.0, f32::NEG_INFINITY];
+        let scores = [f32::INFINITY, f32::MAX, 1.0, 0.1, 0.0, f32::NEG_INFINITY];
+        if let Order::Ask(ask) = order
+            && let Pruning::Advised { cutoff: Some(cutoff), is_streamed: false, .. } = &mut ask.pruning
+        {
+            // As if the pilots had misled their coordinator.
+            cutoff.score = Score::new(*self.rng.pick(&scores));
+            if let Some(Scoring::Shared(guess)) = &mut ask.scoring {
+                guess.holding.iter_mut().for_each(|it| *it = self.rng.below(guess.documents + 1));
+            }
+            *frame = encode(&forged.expect("it has an order"));
+        } else if let Order::Cutoff(_) | Order::LastCutoff(_) | Order::Probe = order {
             let key = RankKey { score: Score::new(*self.rng.pick(&scores)), id: "d2".into() };
             *order = if let Order::LastCutoff(_) = order {
                 Order::LastCutoff(Some(key))

@@ -6,7 +6,6 @@
 
 use tideline_corpus::SeededRng;
 use tideline_model::NodeId;
-use tideline_node::Settings;
 use tideline_runtime::DiskFault;
 
 use crate::cluster::Cluster;
@@ -38,7 +37,7 @@ const RESOURCES: [(Resource, u32); 5] = [
 
 /// A cluster under the three limits that hold throughout.
 pub fn limited_cluster(rng: SeededRng) -> Cluster {
-    let mut settings = Settings::small();
+    let mut settings = crate::settings_with_pilots();
     settings.replication.reserve_bytes = RESERVE_BYTES;
     settings.replication.part_lifetime = 1 << 40;
     settings.replication.max_pending = Some(MAX_PENDING);

@@ -91,7 +91,10 @@ fn a_burst_on_an_idle_cluster_is_not_refused() {
 /// Nine nodes with four shards each, and the searches that they can do in a second. If the cluster `is_large`, its last
 /// nodes coordinate for all.
 fn nine_nodes(is_large: bool) -> (BusyCluster, f64) {
-    let mut settings = Settings::default();
+    nine_nodes_with(Settings::default(), is_large)
+}
+
+fn nine_nodes_with(mut settings: Settings, is_large: bool) -> (BusyCluster, f64) {
     settings.search.rows_worth_a_request = 0;
     settings.log.direct_nodes = if is_large { 3 } else { 9 };
     let mut cluster = BusyCluster::of(9, 36, settings, 1);
@@ -105,6 +108,19 @@ fn a_node_that_falls_to_a_fraction_of_its_speed_makes_next_to_no_search_late() {
     cluster.slow_down(1000, 5, 16);
     let outcomes = cluster.run(4, &[lawyers(0.6 * capacity)]).remove(0);
     assert!(outcomes.missed() * 300 < outcomes.in_time(), "{} of {}", outcomes.missed(), outcomes.in_time());
+}
+
+#[test]
+fn a_pilot_that_is_slowed_or_paused_makes_next_to_no_search_late() {
+    [16, 0].into_par_iter().for_each(|times| {
+        let mut settings = Settings::default();
+        (settings.search.pilots.least_nodes, settings.search.pilots.percent_when_idle) = (2, 100);
+        let (mut cluster, capacity) = nine_nodes_with(settings, true);
+        cluster.slow_down(1000, 4, times);
+        let outcomes = cluster.run(4, &[lawyers(0.6 * capacity)]).remove(0);
+        println!("{times}: {} of {} missed, at {capacity}", outcomes.missed(), outcomes.in_time());
+        assert!(outcomes.missed() * 300 < outcomes.in_time());
+    });
 }
 
 /// [`BusyCluster`] checks each answer, and allows no other failure than `overloaded`.

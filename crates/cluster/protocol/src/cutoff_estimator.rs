@@ -86,6 +86,15 @@ impl CutoffEstimator {
         }
     }
 
+    /// Ends the advice with this cutoff.
+    pub fn end_with(&mut self, cutoff: Option<Score>) {
+        *self = Self { cutoff, is_over: true, ..Self::default() };
+    }
+
+    pub fn has_fair_samples(&self) -> bool {
+        !self.are_unlike
+    }
+
     /// Ends the advice. Returns whether a cutoff was given since the last call.
     pub fn withdraw(&mut self) -> bool {
         std::mem::replace(self, Self { is_over: true, ..Self::default() }).cutoff.is_some()
@@ -121,7 +130,7 @@ impl CutoffEstimator {
         let risen_to = self.predict(k, ended).max(of_seeds).filter(|&score| Some(score) > self.cutoff);
         self.cutoff = self.cutoff.max(risen_to);
         if is_last {
-            *self = Self { cutoff: self.cutoff, is_over: true, ..Self::default() };
+            self.end_with(self.cutoff);
         }
         (is_last || risen_to.is_some()).then_some(Advice { risen_to, is_last })
     }
@@ -142,7 +151,7 @@ impl CutoffEstimator {
 }
 
 /// The `rank` counts from 1.
-fn nth_best(scores: impl Iterator<Item = Score>, rank: u32) -> Option<Score> {
+pub(crate) fn nth_best(scores: impl Iterator<Item = Score>, rank: u32) -> Option<Score> {
     let (mut scores, place) = (Vec::from_iter(scores), rank.checked_sub(1)? as usize);
     (place < scores.len()).then(|| *scores.select_nth_unstable_by(place, |a, b| b.cmp(a)).1)
 }

@@ -5,7 +5,7 @@
 //! at work, and then listens to whichever sends data first.
 //!
 //! A scan may begin before its snapshot is known. Each shard that turns out to have scanned too old or too new a
-//! one is then asked again.
+//! one is then asked again. It may also hold most shards back, until its pilots have found a cutoff for them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -126,6 +126,10 @@ impl Attempt {
     fn probed_ticks(&self) -> Option<u32> {
         self.quiet_ticks.checked_sub(self.probe_ticks)
     }
+
+    fn is_unresponsive(&self) -> bool {
+        self.probed_ticks() >= Some(PROBE_TICKS)
+    }
 }
 
 /// Keeps track of which replica is being asked for each shard. It sends nothing itself: the caller collects
@@ -138,6 +142,8 @@ pub struct Dispatch {
     shards: ShardMap<Assignment>,
     /// The shards that need a new attempt.
     unasked: BTreeSet<ShardId>,
+    /// The shards that are not asked before [`Self::release`].
+    held_back: Vec<ShardId>,
     attempts: BTreeMap<u32, Attempt>,
     attempts_made: u32,
     has_long_timeouts: bool,
@@ -187,6 +193,7 @@ impl Dispatch {
                 is_early: false,
             },
             unasked: shards.shards().collect(),
+            held_back: Vec::new(),
             shards,
             attempts: BTreeMap::new(),
             attempts_made: 0,
@@ -230,6 +237,43 @@ impl Dispatch {
         assert!(!self.is_early(), "nothing is proved before the snapshot is known");
         let last = self.ask.snapshot;
         if self.early_attempts == 0 { last..=last } else { self.shards[shard].request.needs.min(last)..=last }
+    }
+
+    /// The nodes that would be asked first.
+    pub(crate) fn first_replicas(&self) -> BTreeSet<NodeId> {
+        self.unasked.iter().filter_map(|&shard| Some(self.shards[shard].replicas.next()?.0)).collect()
+    }
+
+    /// Asks only the `pilots` for now.
+    pub(crate) fn hold_back_all_but(&mut self, pilots: &BTreeSet<NodeId>) {
+        assert_eq!(self.attempts_made, 0, "pilots have the first attempts");
+        let is_other =
+            |&shard: &ShardId| self.shards[shard].replicas.next().is_some_and(|it| !pilots.contains(&it.0));
+        self.held_back = self.unasked.extract_if(.., is_other).collect();
+    }
+
+    /// Whether most nodes have yet to be asked, because the round waits for its pilots.
+    pub fn awaits_pilots(&self) -> bool {
+        !self.held_back.is_empty()
+    }
+
+    /// Has the shards that are held back ask another replica first, if the first has failed since the round was planned.
+    pub fn avoid(&mut self, has_failed: impl Fn(NodeId) -> bool) {
+        self.held_back.iter().for_each(|&shard| self.shards[shard].replicas.avoid(&has_failed));
+    }
+
+    /// How many of the first so many attempts may yet end in good time.
+    pub(crate) fn at_work_among_first(&self, attempts: u32) -> u32 {
+        let begun = self.attempts.range(..attempts).filter(|(_, it)| !it.is_unresponsive()).count() as u32;
+        begun + attempts.saturating_sub(self.attempts_made)
+    }
+
+    /// Asks the shards that were held back. If there is a `cutoff`, all later requests have that one and no other.
+    pub(crate) fn release(&mut self, cutoff: Option<RankKey>) {
+        if cutoff.is_some() {
+            self.ask.pruning = Pruning::Advised { cutoff, shards: self.shard_count(), is_streamed: false };
+        }
+        self.unasked.extend(self.held_back.drain(..));
     }
 
     /// Sets how later requests are to be scored.
@@ -317,10 +361,9 @@ impl Dispatch {
     pub fn hedge(&mut self, is_slow: impl Fn(NodeId) -> bool, is_absent: impl Fn(NodeId) -> bool) {
         let is_late = |it: &Attempt| {
             let mut open = it.open.iter().map(|&shard| &self.shards[shard]);
-            let is_unresponsive = it.probed_ticks() >= Some(PROBE_TICKS);
             let has_had_time = it.age_ticks >= SILENCE_TICKS || !open.clone().any(|it| it.is_rescanned);
             !it.is_backup
-                && (is_unresponsive || is_slow(it.node) && has_had_time)
+                && (it.is_unresponsive() || is_slow(it.node) && has_had_time)
                 && open.all(|it| it.replicas.untried_spare().is_some_and(|node| !is_absent(node)))
         };
         let late = BTreeSet::from_iter(self.attempts.iter().filter(|it| is_late(it.1)).map(|it| *it.0));
@@ -434,7 +477,7 @@ impl Dispatch {
     }
 
     pub(crate) fn is_answered(&self) -> bool {
-        self.attempts.is_empty() && self.unasked.is_empty() && !self.is_early()
+        self.attempts.is_empty() && self.unasked.is_empty() && !self.awaits_pilots() && !self.is_early()
     }
 
     pub(crate) fn is_running(&self, attempt: u32) -> bool {
@@ -463,8 +506,8 @@ impl Dispatch {
     }
 
     /// Like [`Self::repair`], for shards whose guess was too far off. That is not held against their replicas.
-    pub(crate) fn rescan(&mut self, shards: &[ShardId], proven: Option<RankKey>) {
-        self.ask.pruning = Pruning::Proven(proven);
+    pub(crate) fn rescan(&mut self, shards: &[ShardId], pruning: Pruning) {
+        self.ask.pruning = pruning;
         shards.iter().for_each(|&shard| self.ask_again(shard));
     }
 
@@ -494,6 +537,10 @@ impl Dispatch {
         let number = self.attempts_made;
         self.attempts_made += 1;
         let mut ask = NodeRequest { shard_requests: Vec::with_capacity(shards.len()), ..self.ask.clone() };
+        if let Pruning::Advised { is_streamed, .. } = &mut ask.pruning {
+            // The pilots are too few for their reports to lead to a cutoff.
+            *is_streamed &= !self.awaits_pilots();
+        }
         for shard in &shards {
             let assignment = &mut self.shards[*shard];
             let slot = if is_backup { &mut assignment.backup } else { &mut assignment.asked };

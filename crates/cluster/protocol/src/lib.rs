@@ -10,6 +10,7 @@
 //!
 //! In a scan, the coordinator may send a *cutoff*, which advises the nodes that hits ranking after it are
 //! unlikely to be needed. Each shard ends with a *floor*, which promises that it has sent every hit up to that key.
+//! The cutoff is streamed, as below, or comes with the request because a few `pilots` were asked first.
 //!
 //! ```text
 //! coordinator                               node
@@ -38,6 +39,7 @@ mod gather;
 mod guess;
 mod key_set;
 mod node_scan;
+mod pilots;
 mod proof;
 mod quota;
 mod ranker;

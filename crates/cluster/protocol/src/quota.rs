@@ -34,6 +34,11 @@ pub(crate) fn winners_among_scanned(k: u32, share: f64, nodes: u32) -> u32 {
     (u64::from(seen) * u64::from(k)).div_ceil(units.into()) as u32
 }
 
+/// Like [`winners_among_scanned`], for some of all `shards` that were scanned whole.
+pub(crate) fn winners_in_sample(k: u32, sampled: usize, shards: u32) -> u32 {
+    binomial_tail(k, sampled as f64 / f64::from(shards), PREDICTION_MISS_CHANCE)
+}
+
 /// The least number of successes, at most `k`, that `k` trials with the chance `share` reach with at most `miss_chance`.
 fn binomial_tail(k: u32, share: f64, miss_chance: f64) -> u32 {
     if !(share > 0.0 && share < 1.0) {

@@ -9,6 +9,7 @@ use tideline_model::{
 
 use crate::cutoff_estimator::CutoffEstimator;
 use crate::guess::Rescorer;
+use crate::pilots::{Pilots, cutoff_of, guessed_cutoff_of};
 use crate::{
     AttemptId, Dispatch, Ending, ProofFailure, Pruning, Reply, Round, RoundPlan, Scoring, ScoringBasis,
     ShardResult, TermRepeats, prove,
@@ -45,6 +46,8 @@ pub struct Ranker {
     guessing: Option<TermRepeats>,
     results: BTreeMap<ShardId, ShardResult>,
     cutoff_estimator: CutoffEstimator,
+    /// Present until the other nodes are asked.
+    pilots: Option<Pilots>,
     risen_to: Option<Score>,
     /// How many ticks have passed since the last shard ended.
     waited_ticks: u32,
@@ -59,6 +62,7 @@ impl Ranker {
         Self {
             cutoff_estimator: CutoffEstimator::new(shards).of_unlike_shards(are_groups),
             guessing: None,
+            pilots: None,
             results: plan.targets.iter().map(|it| (it.request.shard, ShardResult::default())).collect(),
             dispatch: Dispatch::new(plan, Pruning::Advised { cutoff: None, shards, is_streamed: false }),
             goal,
@@ -81,6 +85,36 @@ impl Ranker {
         assert!(self.goal.sums.is_none(), "known statistics are not guessed");
         self.dispatch.set_scoring(Scoring::Guessed(self.dispatch.shard_count()));
         Self { guessing: Some(repeats), ..self }
+    }
+
+    /// Asks a few `random` nodes first, if `least_nodes` or more are to be asked. The others wait for at most so many
+    /// ticks. It needs version 8.
+    pub fn with_pilots(mut self, least_nodes: usize, random: u64, most_ticks: u32) -> Self {
+        let nodes = self.dispatch.first_replicas();
+        if nodes.len() >= least_nodes.max(2) && self.cutoff_estimator.has_fair_samples() {
+            let (pilots, picked) = Pilots::draw(&nodes, random, most_ticks);
+            self.dispatch.hold_back_all_but(&picked);
+            self.pilots = Some(pilots);
+        }
+        self
+    }
+
+    /// Asks the other nodes. If the pilots have found no cutoff, the round goes on as if it had had none.
+    fn follow_pilots(&mut self) {
+        let ended = Vec::from_iter(self.results.values().filter(|result| result.ending.is_some()));
+        let (k, shards) = (self.goal.k, self.dispatch.shard_count());
+        let cutoff = match &self.guessing {
+            None => cutoff_of(&ended, k, shards),
+            Some(repeats) => guessed_cutoff_of(&ended, k, shards, &repeats.query()).map(|(cutoff, guess)| {
+                self.dispatch.set_scoring(Scoring::Shared(guess.into()));
+                cutoff
+            }),
+        };
+        if cutoff.is_some() {
+            self.cutoff_estimator.end_with(cutoff);
+            self.risen_to = cutoff.filter(|_| self.guessing.is_none());
+        }
+        self.dispatch.release(cutoff.map(RankKey::just_below));
     }
 
     /// Gives guessed results their exact scores, and has any later request use `sums`. Returns whether there were any.
@@ -176,7 +210,8 @@ impl Ranker {
             }
             Err(ProofFailure::Shards { shards, cutoff }) if was_guessed => {
                 self.waited_ticks = 0;
-                self.dispatch.rescan(&shards, cutoff);
+                let pruning = self.pruning_of_repair(cutoff);
+                self.dispatch.rescan(&shards, pruning);
                 None
             }
             Err(ProofFailure::Shards { shards, cutoff }) if self.goal.sums.is_some() => {
@@ -218,10 +253,14 @@ impl Round for Ranker {
 
     fn tick(&mut self) {
         self.waited_ticks += u32::from(self.dispatch.is_answered());
+        self.pilots.iter_mut().for_each(Pilots::tick);
         self.dispatch.tick();
     }
 
     fn advance(&mut self) -> Option<Result<Ranked>> {
+        if self.pilots.take_if(|it| it.is_over(self.dispatch.at_work_among_first(it.count))).is_some() {
+            self.follow_pilots();
+        }
         if !self.dispatch.is_answered() {
             self.advise();
         } else if let Some(ranked) = self.conclude() {

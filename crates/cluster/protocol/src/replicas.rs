@@ -86,6 +86,13 @@ impl Replicas {
         self.0.sort_by_key(|replica| replica.node != node);
     }
 
+    /// Puts a first replica that has failed behind those that have not.
+    pub fn avoid(&mut self, has_failed: impl Fn(NodeId) -> bool) {
+        if self.0.first().is_some_and(|first| has_failed(first.node)) {
+            self.0.sort_by_key(|replica| has_failed(replica.node));
+        }
+    }
+
     pub fn strike(&mut self, node: NodeId, fault: &AttemptFault) {
         if let Some(replica) = self.0.iter_mut().find(|replica| replica.node == node) {
             replica.strikes += fault.strikes();

@@ -55,7 +55,7 @@ pub(crate) struct Coordinator<'a> {
     /// Admitted. It applies to every round.
     pub scope: Option<Scope>,
     /// A random number that breaks ties between replicas, the same way in each round.
-    random: u64,
+    pub random: u64,
     /// Set for a rerun of a snapshot that has lost documents to purges.
     pub salvage: Option<&'a Salvage>,
     /// The filter that the asker's key forces, in a search of several collections.
@@ -406,7 +406,7 @@ impl<'a> Coordinator<'a> {
         let goal = RankingGoal { k: query.limit, sums, side: query.ranking.side() };
         let _encoded = self.room.hold(task.value_bytes() + bytes_for_terms(&task, targets.len()))?;
         let ranker = Ranker::new(self.plan(&task, targets), goal).streaming_cutoffs();
-        self.scan(ranker, work, pending()).await
+        self.scan(self.with_pilots(ranker, query), work, pending()).await
     }
 
     /// Only a ranker that begins early waits for the `confirmation`.

@@ -139,6 +139,11 @@ impl Peers {
         self.known.lock().get(&node).is_some_and(|peer| peer.is_silent)
     }
 
+    /// The nodes whose circuits are open, or that are silent.
+    pub fn failing(&self) -> Vec<NodeId> {
+        self.known.lock().iter().filter(|(_, peer)| peer.is_failing()).map(|(&node, _)| node).collect()
+    }
+
     /// Whether its fault has outlasted a check, and so is worth a change of the rota.
     pub fn is_unfit(&self, node: NodeId) -> bool {
         self.known.lock().get(&node).is_some_and(|peer| peer.is_unfit && peer.is_failing())

@@ -29,6 +29,7 @@ mod objections;
 mod one_round;
 mod own_frames;
 mod past;
+mod piloting;
 mod reply_channel;
 mod report;
 mod requests;
@@ -78,6 +79,7 @@ pub use left_out::OldSnapshot;
 pub use lookups::Arrival;
 use own_frames::OwnFrames;
 pub use past::Lifetimes;
+pub use piloting::PilotSettings;
 use requests::{Call, Registration, Requests};
 use rounds::Rounds;
 pub use several::Several;
@@ -112,6 +114,7 @@ pub struct Settings {
     /// A text ranking guesses its statistics if it has no more than this many winners for each node that is asked.
     /// Looking up and scoring more of them again would cost more than the round that it saves.
     pub guessed_hits_a_node: usize,
+    pub pilots: PilotSettings,
     /// In a large cluster, a vector scan that would give each node fewer rows than this asks as few nodes as
     /// it can. Sharing a pass over so few rows saves less than the requests to the other nodes cost.
     pub rows_worth_a_request: u64,
@@ -147,6 +150,7 @@ impl Default for Settings {
             reporting_rows: 1 << 18,
             reporting_work: Duration::from_micros(500),
             guessed_hits_a_node: 128,
+            pilots: PilotSettings { least_nodes: 16, percent_when_idle: 0 },
             rows_worth_a_request: 8192,
             slices_scanned_alone: 8,
             longest_tick: Duration::from_millis(40),
@@ -251,6 +255,7 @@ pub struct Searcher {
     worker: Arc<Worker>,
     totals: Totals,
     guessed_hits_a_node: usize,
+    pilots: PilotSettings,
     rows_worth_a_request: u64,
     rows_scanned_alone: u64,
     tally_sizes: TallySizes,
@@ -292,6 +297,7 @@ impl Searcher {
                 log,
                 totals: Totals::default(),
                 guessed_hits_a_node: settings.guessed_hits_a_node,
+                pilots: settings.pilots,
                 rows_worth_a_request: settings.rows_worth_a_request,
                 rows_scanned_alone,
                 tally_sizes: settings.tally_sizes,

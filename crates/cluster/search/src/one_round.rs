@@ -109,7 +109,7 @@ impl<'a> Coordinator<'a> {
         }
         let goal = RankingGoal { k: *limit, sums: None, side: query.ranking.side() };
         let ranker = Ranker::new(self.plan(&Task::Scan(query.clone()), targets), goal);
-        Ok(ranker.guessing(TermRepeats::of(text)))
+        Ok(self.with_pilots(ranker.guessing(TermRepeats::of(text)), query))
     }
 }
 

@@ -4,7 +4,7 @@ mod without_rota;
 
 use std::collections::BTreeMap;
 use std::future::pending;
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -82,7 +82,7 @@ pub(crate) struct Rounds {
     boot_id: u64,
     begun: AtomicU64,
     me: NodeId,
-    latency_goal: Duration,
+    pub latency_goal: Duration,
     network: Arc<dyn Network>,
     own: OwnFrames,
     ticks: Arc<Ticks>,
@@ -103,12 +103,15 @@ struct Running<'a, R: Round> {
     stragglers: Stragglers,
     round: R,
     work: Work,
+    /// Whether it has asked every shard, and whether it has asked pilots before that.
     has_asked: bool,
+    has_asked_pilots: bool,
     /// Its place in the ticks, if its orders go in them.
     seat: Option<Seat<'a>>,
     context: Arc<RequestContext>,
     began: Instant,
-    /// When it came to know its snapshot. Any time before that counts as a wait for the log.
+    /// When it came to know its snapshot, or after that its pilots' cutoff. Any time before the first counts as a wait
+    /// for the log.
     confirmed_at: Instant,
     /// The times of the attempt that ended last.
     last_spent: Spent,
@@ -292,6 +295,7 @@ impl Rounds {
             round,
             work,
             has_asked: false,
+            has_asked_pilots: false,
             seat: None,
             context: RequestContext::current(),
             began: Instant::now(),
@@ -429,9 +433,12 @@ impl<R: Round> Running<'_, R> {
         let before = self.round.dispatch().failovers();
         // Long queues for scans don't keep a coordinator from answering its probes.
         let expects_delays = self.trace.tolerates_slow_nodes && self.work != Work::Coordination;
-        self.round
-            .dispatch()
-            .set_long_timeouts(budget.is_spent() || expects_delays || self.stragglers.awaits_most());
+        let awaits_pilots = self.round.dispatch().awaits_pilots();
+        let awaits_most = awaits_pilots || self.stragglers.awaits_most();
+        self.round.dispatch().set_long_timeouts(budget.is_spent() || expects_delays || awaits_most);
+        if awaits_pilots && let failing @ [_, ..] = &self.rounds.peers.failing()[..] {
+            self.round.dispatch().avoid(|node| failing.contains(&node));
+        }
         self.round.dispatch().excuse(|node| self.rounds.network.is_moving_backlog(node));
         // One probe of a coordinator costs nothing beside the search, all of which is lost with it.
         if self.work != Work::Coordination {
@@ -496,6 +503,17 @@ impl<R: Round> Running<'_, R> {
         }
     }
 
+    fn begin_timing(&mut self, orders: &[(NodeId, AttemptId, Order)]) {
+        self.stragglers.asked(orders.iter().filter_map(|(node, attempt, order)| match order {
+            Order::Ask(ask) => Some((*node, attempt.number, ask.shard_requests.len() as u32)),
+            _ => None,
+        }));
+        if self.has_asked_pilots && !self.round.dispatch().is_early() {
+            explain_round(&self.context, self.confirmed_at.elapsed(), take(&mut self.last_spent));
+            (self.began, self.confirmed_at) = (Instant::now(), Instant::now());
+        }
+    }
+
     fn send(&mut self, mut orders: Vec<(NodeId, AttemptId, Order)>) {
         let copies =
             orders.iter().filter(|(node, ..)| *node != self.rounds.me).map(|(.., order)| match order {
@@ -512,12 +530,11 @@ impl<R: Round> Running<'_, R> {
             });
             orders.retain(|(.., order)| !matches!(order, Order::Ask(_)));
         }
-        let is_first = !replace(&mut self.has_asked, true);
+        // Pilots take no seat in the ticks. They are few, and all other nodes wait for them.
+        self.has_asked_pilots |= self.round.dispatch().awaits_pilots();
+        let is_first = !self.round.dispatch().awaits_pilots() && !replace(&mut self.has_asked, true);
         if is_first {
-            self.stragglers.asked(orders.iter().filter_map(|(node, _, order)| match order {
-                Order::Ask(ask) => Some((*node, ask.shard_requests.len() as u32)),
-                _ => None,
-            }));
+            self.begin_timing(&orders);
         }
         let is_wide = |nodes: usize| orders.len() > (nodes / NODES_PER_PROMPT_REQUEST).max(1);
         if is_first && self.rounds.size_of_large_cluster().is_some_and(is_wide) {

@@ -28,7 +28,9 @@ const NODES_PER_STRAGGLER: usize = 32;
 
 pub(crate) struct Stragglers {
     began: Instant,
-    /// The attempts that the round began with, in their order, and how many shards each has yet to answer.
+    /// The attempts that the round began with, in their order, and how many shards each has yet to answer. Pilots
+    /// are not among them, since they begin earlier and have more work.
+    first_number: u32,
     timings: Vec<Timing>,
     open_shards: Vec<u32>,
     /// How many of those have ended, and how long half took.
@@ -51,6 +53,7 @@ impl Stragglers {
         let (timings, open_shards) = (Vec::new(), Vec::new());
         Self {
             began: Instant::now(),
+            first_number: 0,
             timings,
             open_shards,
             ended: 0,
@@ -59,9 +62,11 @@ impl Stragglers {
         }
     }
 
-    /// Takes the node and the number of shards of each attempt that the round begins with.
-    pub fn asked(&mut self, attempts: impl Iterator<Item = (NodeId, u32)>) {
-        self.timings.extend(attempts.map(|(node, shards)| Timing {
+    /// Takes the node, the number and the count of shards of each attempt that the round begins with.
+    pub fn asked(&mut self, attempts: impl Iterator<Item = (NodeId, u32, u32)>) {
+        let mut attempts = attempts.peekable();
+        (self.began, self.first_number) = (Instant::now(), attempts.peek().map_or(0, |it| it.1));
+        self.timings.extend(attempts.map(|(node, _, shards)| Timing {
             node,
             shards,
             took: Duration::ZERO,
@@ -71,7 +76,8 @@ impl Stragglers {
     }
 
     fn open_attempt(&mut self, node: NodeId, number: u32) -> Option<(&mut Timing, &mut u32)> {
-        let attempt = self.timings.get_mut(number as usize).zip(self.open_shards.get_mut(number as usize));
+        let place = number.checked_sub(self.first_number)? as usize;
+        let attempt = self.timings.get_mut(place).zip(self.open_shards.get_mut(place));
         attempt.filter(|(timing, open)| timing.node == node && **open > 0)
     }
 

@@ -465,12 +465,8 @@ impl LeafTask {
 
     async fn scan(&self, members: Vec<Member>, mut query: ShardQuery) {
         query.limit = self.channel.scan.lock().limit();
-        match &self.ask.scoring {
-            &Some(Scoring::Guessed(shards)) => {
-                query.statistics = Guess::statistics_from(members.iter().map(|it| &it.share), shards);
-            }
-            Some(Scoring::Exact(sums)) => query.statistics.clone_from(sums),
-            None => {}
+        if let Some(scoring) = &self.ask.scoring {
+            query.statistics = scoring.statistics(members.iter().map(|it| &it.share));
         }
         query.statistics.related = query.filter.as_ref().map_or(0, Filter::related_fingerprint);
         match self.scan_together(&members, &query).await {
@@ -494,7 +490,7 @@ impl LeafTask {
         let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
         let rows = views.iter().map(View::rows).sum::<u64>();
         let _hits = self.room.hold(HIT_BYTES * rows.min(query.limit.into()) as usize)?;
-        let is_guessed = matches!(self.ask.scoring, Some(Scoring::Guessed(_)));
+        let is_guessed = self.ask.scoring.as_ref().is_some_and(Scoring::is_guess);
         let advisor = self.advisor(rows);
         let engine = engine.clone().within(self.room.clone());
         let (results, counts) = engine.search_counting(views, query.clone(), advisor, is_guessed).await?;

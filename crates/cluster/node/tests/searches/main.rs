@@ -15,6 +15,7 @@ mod long_values;
 mod one_round;
 mod overload;
 mod patches;
+mod pilots;
 mod predictions;
 mod reports;
 mod review;

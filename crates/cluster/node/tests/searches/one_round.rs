@@ -85,7 +85,7 @@ async fn good_guesses_poor_guesses_and_two_rounds_all_give_the_answer_of_the_ref
         asks.lock().clear();
         assert_eq!(cluster.check(n % 5, &search).await.profile.repairs, 0);
         let way = |ask: &NodeRequest| match (&ask.scoring, decode(&ask.task).unwrap()) {
-            (Some(Scoring::Guessed(_)), _) => Some("a good guess"),
+            (Some(Scoring::Guessed(_) | Scoring::Shared(_)), _) => Some("a good guess"),
             (Some(Scoring::Exact(_)), _) => Some("a poor guess"),
             (None, Task::Statistics(_)) => Some("two rounds"),
             (None, _) => None,

@@ -81,6 +81,22 @@ pub enum Scoring {
     Guessed(u32),
     /// The true ones, for shards whose guess was too far off.
     Exact(Box<Statistics>),
+    /// Like `Guessed`, with the guess of the round's pilots, in whose scores its cutoff is. It needs version 8.
+    Shared(Box<Statistics>),
+}
+
+impl Scoring {
+    /// The statistics to score with, on a node whose shards have these shares.
+    pub fn statistics<'a>(&self, shares: impl ExactSizeIterator<Item = &'a Statistics>) -> Statistics {
+        match self {
+            Self::Guessed(shards) => Guess::statistics_from(shares, *shards),
+            Self::Exact(statistics) | Self::Shared(statistics) => (**statistics).clone(),
+        }
+    }
+
+    pub fn is_guess(&self) -> bool {
+        !matches!(self, Self::Exact(_))
+    }
 }
 
 /// Whose request an attempt serves, and how urgent it is. This affects only scheduling.

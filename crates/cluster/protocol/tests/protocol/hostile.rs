@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use tideline_model::{ErrorCode, NodeId, RankKey};
 use tideline_protocol::{Frame, Order, RoundId};
 
-use crate::world::{Corpus, Packet, ROUND, World, key};
+use crate::world::{Corpus, Packet, ROUND, World, handed_cutoff, key};
 
 const SEEDS: u64 = 1500;
 const MAX_STEPS: u32 = 1_000_000;
@@ -26,6 +26,7 @@ struct FaultRates {
     backups: Option<f64>,
     /// See [`Corpus::overestimate`].
     overestimate: Option<i8>,
+    has_pilots: bool,
 }
 
 /// Makes a random corpus. It often has few distinct scores, so that ties are common, and half of the time all
@@ -82,7 +83,13 @@ fn run(
             1..30 if world.outcome.is_none() => world.scan(node, rng.random_range(0..3), stride),
             _ if world.in_flight.is_empty() => {}
             _ => {
-                let packet = world.in_flight.swap_remove(rng.random_range(0..world.in_flight.len()));
+                let mut packet = world.in_flight.swap_remove(rng.random_range(0..world.in_flight.len()));
+                if rates.has_pilots
+                    && let Some(cutoff) = handed_cutoff(&mut packet.1)
+                    && rng.random_bool(rates.forgery)
+                {
+                    *cutoff = forged(&world.corpus, rng);
+                }
                 if rng.random_bool(rates.repeat) {
                     world.in_flight.push(packet.clone());
                 }
@@ -130,8 +137,9 @@ fn search_under(rates: FaultRates) -> (u64, u32) {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let corpus = Arc::new(Corpus { overestimate: rates.overestimate, ..corpus(rng) });
         let foreign_frames = foreign_frames(&corpus, rng);
-        let (world, _) =
-            run(World::new(corpus.clone(), ROUND, Some(corpus.sums())), rates, &foreign_frames, rng);
+        let world =
+            World::begin(corpus.clone(), ROUND, Some(corpus.sums()), None, rates.has_pilots.then_some(seed));
+        let (world, _) = run(world, rates, &foreign_frames, rng);
         repairs += world.profile().repairs;
         match world.outcome.unwrap() {
             Ok(ranked) => {
@@ -170,6 +178,7 @@ const EVERY_FAULT: FaultRates = FaultRates {
     restart: 0.01,
     backups: None,
     overestimate: None,
+    has_pilots: false,
 };
 
 #[test]
@@ -190,6 +199,17 @@ fn backup_requests_change_nothing_with_or_without_faults() {
     let backups = Some(0.2);
     assert_eq!(search_under(FaultRates { backups, ..FaultRates::default() }).0, SEEDS);
     assert!(search_under(FaultRates { backups, ..EVERY_FAULT }).0 > SEEDS * 9 / 10);
+}
+
+#[test]
+fn pilots_change_nothing_with_or_without_faults() {
+    let without_loss = FaultRates { has_pilots: true, loss: 0.0, restart: 0.0, ..EVERY_FAULT };
+    assert_eq!(search_under(without_loss).0, SEEDS);
+    for (backups, overestimate) in [(None, None), (Some(0.2), Some(1))] {
+        let rates = FaultRates { has_pilots: true, backups, overestimate, ..EVERY_FAULT };
+        assert!(search_under(rates).0 > SEEDS * 9 / 10);
+    }
+    assert!(search_under(FaultRates { has_pilots: true, loss: 0.8, ..FaultRates::default() }).0 < SEEDS);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod groups;
 mod hostile;
 mod model_check;
 mod one_round;
+mod pilots;
 mod predictions;
 mod stories;
 mod world;

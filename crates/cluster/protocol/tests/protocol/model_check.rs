@@ -10,7 +10,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use tideline_model::{NodeId, ShardId, Snapshot, Statistics};
 use tideline_protocol::{AttemptId, Ending, Frame, Order, Pruning, Ranked, Reply, RoundId, ScoringBasis};
 
-use crate::world::{Corpus, Packet, ROUND, SNAPSHOT, World, key};
+use crate::world::{Corpus, Packet, ROUND, SNAPSHOT, World, handed_cutoff, key};
 
 const EXACT: &str = "what is served is exact";
 const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
@@ -53,6 +53,10 @@ enum Fault {
     OldSnapshot(NodeId),
     /// A replica scores with statistics other than those it was sent.
     OtherSums(NodeId),
+    /// Like `OldSnapshot`, with a first document that beats all others. As a pilot's, it makes the cutoff too high.
+    Boast(NodeId),
+    /// The cutoff in a request is too high.
+    ForgeHanded(usize),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -69,6 +73,7 @@ struct Protocol {
     sends_backups: bool,
     /// See [`World::of_collections`].
     shards_each: Option<u16>,
+    pilot: Option<u64>,
 }
 
 impl Protocol {
@@ -89,6 +94,7 @@ impl Protocol {
             without,
             sends_backups: false,
             shards_each: None,
+            pilot: None,
         }
     }
 
@@ -169,6 +175,11 @@ impl Protocol {
                 let reply = Reply::Ended(ShardId(0), vec![key(9.0, "z")], ending);
                 self.deliver(world, (NodeId(0), Frame::Reply(attempt, reply)));
             }
+            Fault::ForgeHanded(nth) => *handed_cutoff(&mut world.in_flight[nth].1)? = key(4.0, "a"),
+            Fault::Boast(node) => {
+                let scan = world.scans(node).into_iter().find(|scan| scan.position == 0)?;
+                (scan.candidates[0].0.score, scan.basis.snapshot) = (key(9.0, "").score, Snapshot(4));
+            }
             Fault::Restart(node) => world.restart(node, true),
             Fault::Stall => (0..2).for_each(|_| world.tick()),
             Fault::OldSnapshot(node) | Fault::OtherSums(node) => {
@@ -190,7 +201,7 @@ impl Model for Protocol {
 
     fn init_states(&self) -> Vec<State> {
         let start = |sums, faults_left| State {
-            world: World::of_collections(self.corpus.clone(), ROUND, sums, self.shards_each),
+            world: World::begin(self.corpus.clone(), ROUND, sums, self.shards_each, self.pilot),
             faults_left,
             may_send_backups: self.sends_backups,
         };
@@ -216,6 +227,9 @@ impl Model for Protocol {
         actions.extend(may_send_backups.then_some(Action::SendBackups));
         if *faults_left > 0 {
             use Fault::*;
+            if self.pilot.is_some() {
+                actions.extend(frames.clone().map(ForgeHanded).chain(NODES.map(Boast)).map(Action::Fault));
+            }
             let of_frames = frames.flat_map(|nth| [Lose(nth), Repeat(nth), ShrinkQuota(nth)]);
             let of_node = |it| {
                 [
@@ -265,6 +279,10 @@ impl Model for Protocol {
             Property::<Self>::eventually("the search ends", |_, state| state.world.outcome.is_some()),
             Property::<Self>::sometimes("a repaired search is served", |model, State { world, .. }| {
                 world.profile().repairs > 0 && world.outcome == Some(Ok(model.corpus.truth()))
+            }),
+            Property::<Self>::sometimes("a pilot leads to a cutoff", |model, State { world, .. }| {
+                model.pilot.is_none()
+                    || world.in_flight.iter().any(|it| handed_cutoff(&mut it.1.clone()).is_some())
             }),
             Property::<Self>::sometimes("estimates lead to a last cutoff", |model, State { world, .. }| {
                 let is_last = |it: &Packet| matches!(it.1, Frame::Order(_, Order::LastCutoff(Some(_))));
@@ -333,6 +351,14 @@ fn no_fault_changes_an_answer_whose_cutoff_was_predicted_too_high() {
 fn no_fault_changes_the_answer_of_several_collections() {
     check(Protocol { shards_each: Some(1), ..Protocol::new(2, 1, None) });
     check(Protocol { shards_each: Some(1), ..Protocol::new(1, 1, None).with_estimates(2) });
+}
+
+#[test]
+fn no_fault_changes_an_answer_that_follows_a_pilot() {
+    for (k, pilot) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
+        check(Protocol { pilot: Some(pilot), ..Protocol::new(k, 1, None) });
+    }
+    check(Protocol { pilot: Some(1), ..Protocol::new(1, 1, None).with_a_third_shard() });
 }
 
 #[test]

@@ -20,7 +20,7 @@ use tideline_protocol::{
     score_of,
 };
 
-use crate::world::{Packet, ROUND, SNAPSHOT, key, plan};
+use crate::world::{Packet, ROUND, SNAPSHOT, key, plan, with_pilots};
 
 const EXACT: &str = "what is served is exact";
 const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
@@ -133,10 +133,8 @@ impl Corpus {
     fn scan(&self, attempt: AttemptId, ask: &NodeRequest, choice: Choice) -> Vec<Reply> {
         let shard = ask.shard_requests[0].shard;
         let share = self.statistics(&[shard], choice.snapshot);
-        let stated = match ask.scoring.clone().expect("the task has no statistics") {
-            Scoring::Guessed(shards) => Guess::statistics_from([&share].into_iter(), shards),
-            Scoring::Exact(sums) => *sums,
-        };
+        let scoring = ask.scoring.as_ref().expect("the task has no statistics");
+        let stated = scoring.statistics([&share].into_iter());
         let mut used = stated.clone();
         if choice.slip == Some(Slip::OtherStatistics) {
             used.holding.fill(used.documents);
@@ -154,7 +152,7 @@ impl Corpus {
         let (result, basis) =
             (ShardHits { hits, floor, count: None }, ScoringBasis::new(choice.snapshot, &used));
         let mut replies = NodeScan::new(attempt, ask, self.k).end(shard, result, basis, share, choice.page);
-        if let Some(Scoring::Guessed(_)) = ask.scoring {
+        if scoring.is_guess() {
             Guess { statistics: stated, counts: counts.concat() }.attach_to(&mut replies);
         }
         replies
@@ -271,6 +269,7 @@ struct OneRound {
     corpora: u64,
     faults: u32,
     without: Option<Rule>,
+    has_pilot: bool,
 }
 
 impl OneRound {
@@ -326,7 +325,7 @@ impl Model for OneRound {
     fn init_states(&self) -> Vec<State> {
         let start = |seed| {
             let corpus = Arc::new(Corpus::new(seed));
-            let ranker = corpus.early_ranker();
+            let ranker = with_pilots(corpus.early_ranker(), self.has_pilot.then_some(seed));
             let faults_left = self.faults;
             State { corpus, ranker, in_flight: Vec::new(), is_confirmed: false, faults_left, outcome: None }
                 .advanced()
@@ -382,6 +381,12 @@ impl Model for OneRound {
                 is_excused || state.outcome.as_ref().is_none_or(|it| *it == Ok(state.corpus.truth()))
             }),
             Property::<Self>::eventually("the search ends", |_, state| state.outcome.is_some()),
+            Property::<Self>::sometimes("the pilot's guess is shared", |model, state| {
+                let is_shared = |ask: &NodeRequest| matches!(ask.scoring, Some(Scoring::Shared(_)));
+                let shares =
+                    |it: &Packet| matches!(&it.1, Frame::Order(_, Order::Ask(ask)) if is_shared(ask));
+                !model.has_pilot || state.in_flight.iter().any(shares)
+            }),
             Property::<Self>::sometimes("one round is enough", |_, state| {
                 state.ranker.rescans() == 0 && state.outcome == Some(Ok(state.corpus.truth()))
             }),
@@ -405,12 +410,18 @@ fn check(model: OneRound) {
 
 #[test]
 fn no_guess_and_no_late_write_changes_an_answer() {
-    check(OneRound { corpora: 100, faults: 0, without: None });
+    check(OneRound { corpora: 100, faults: 0, without: None, has_pilot: false });
 }
 
 #[test]
 fn no_fault_changes_the_answer_of_one_round() {
-    check(OneRound { corpora: 4, faults: 1, without: None });
+    check(OneRound { corpora: 4, faults: 1, without: None, has_pilot: false });
+}
+
+#[test]
+fn no_pilots_guess_changes_an_answer_with_or_without_a_fault() {
+    check(OneRound { corpora: 100, faults: 0, without: None, has_pilot: true });
+    check(OneRound { corpora: 4, faults: 1, without: None, has_pilot: true });
 }
 
 #[test]
@@ -422,7 +433,7 @@ fn each_rule_of_one_round_is_needed() {
         [FloorAllowsForWeights, FloorAllowsForLengths, FloorAllowsForUnsentTerms, FloorLosesItsId];
     let others = of_endings.into_iter().chain(of_floors).map(|rule| (rule, 0, 1000));
     for (rule, faults, corpora) in against_slips.into_iter().chain(others) {
-        let checker = OneRound { corpora, faults, without: Some(rule) }.checker();
+        let checker = OneRound { corpora, faults, without: Some(rule), has_pilot: false }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
         println!("{rule:?}: {} states", checker.unique_state_count());
         assert!(checker.discovery(EXACT).is_some(), "no wrong answer is served without {rule:?}");

@@ -9,11 +9,11 @@ use tideline_model::{NodeId, Profile, RankKey};
 use crate::stories::settle;
 use crate::world::{Corpus, ROUND, World, key};
 
-const NODES: u32 = 400;
+pub const NODES: u32 = 400;
 const DOCUMENTS_A_SHARD: u32 = 128;
 
 /// Deals documents to shards at random, as the hash does. Each shard has its best ones side by side, at its start.
-fn dealt(distinct_scores: u32, rng: &mut ChaCha8Rng) -> Vec<Vec<RankKey>> {
+pub fn dealt(distinct_scores: u32, rng: &mut ChaCha8Rng) -> Vec<Vec<RankKey>> {
     let mut shards = vec![Vec::new(); NODES as usize];
     for number in 0..NODES * DOCUMENTS_A_SHARD {
         let document = key(rng.random_range(0..distinct_scores) as f32, &number.to_string());

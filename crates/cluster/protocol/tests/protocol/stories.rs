@@ -27,7 +27,7 @@ pub fn settle(world: &mut World, channel: &mut impl FnMut(Packet) -> Option<Pack
 }
 
 /// Every scan takes `documents` a tick. Returns the ticks that the search took.
-fn finish(world: &mut World, documents: usize, mut channel: impl FnMut(Packet) -> Option<Packet>) -> u32 {
+pub fn finish(world: &mut World, documents: usize, mut channel: impl FnMut(Packet) -> Option<Packet>) -> u32 {
     for ticks in 0..10_000 {
         for node in (0..world.corpus.nodes).map(NodeId) {
             settle(world, &mut channel);

@@ -17,6 +17,7 @@ use tideline_protocol::{
 pub const COORDINATOR: NodeId = NodeId(100);
 pub const ROUND: RoundId = RoundId { boot_id: 7, number: 3 };
 pub const SNAPSHOT: Snapshot = Snapshot(5);
+pub const MOST_PILOT_TICKS: u32 = 12;
 
 /// A request for one shard.
 pub fn one_shard_request(pruning: Pruning) -> NodeRequest {
@@ -47,6 +48,17 @@ pub fn plan(round: RoundId, snapshot: Snapshot, targets: Vec<ShardTarget>) -> Ro
         task,
         targets,
     }
+}
+
+pub fn with_pilots(ranker: Ranker, first: Option<u64>) -> Ranker {
+    first.into_iter().fold(ranker, |ranker, first| ranker.with_pilots(2, first, MOST_PILOT_TICKS))
+}
+
+/// The cutoff of a request that follows pilots.
+pub fn handed_cutoff(frame: &mut Frame) -> Option<&mut RankKey> {
+    let Frame::Order(_, Order::Ask(ask)) = frame else { return None };
+    let Pruning::Advised { cutoff, is_streamed: false, .. } = &mut ask.pruning else { return None };
+    cutoff.as_mut()
 }
 
 pub fn key(score: f32, id: &str) -> RankKey {
@@ -184,6 +196,17 @@ impl World {
         sums: Option<Statistics>,
         shards_each: Option<u16>,
     ) -> Self {
+        Self::begin(corpus, round, sums, shards_each, None)
+    }
+
+    /// With `first_pilot`, that node and some others are asked before the rest.
+    pub fn begin(
+        corpus: Arc<Corpus>,
+        round: RoundId,
+        sums: Option<Statistics>,
+        shards_each: Option<u16>,
+        first_pilot: Option<u64>,
+    ) -> Self {
         let grouped =
             |shard: u32, of| GroupedShard { index: shard as u16 / of, of, ..GroupedShard::default() };
         let group = |shard| ShardGroup::new(shards_each.map(|of| grouped(shard, of)).as_slice());
@@ -200,6 +223,7 @@ impl World {
         let ranker =
             Ranker::new(plan, RankingGoal { k: corpus.k, sums: sums.clone(), side: RankingKind::Text })
                 .streaming_cutoffs();
+        let ranker = with_pilots(ranker, first_pilot);
         let task_tables = (0..corpus.nodes).map(|node| (NodeId(node), TaskTable::new(64))).collect();
         let mut world = Self { corpus, sums, ranker, task_tables, in_flight: Vec::new(), outcome: None };
         world.advance();

@@ -81,6 +81,8 @@ pub(crate) struct Paces {
     scan_seconds: FadingMean,
     disk_share: FadingMean,
     crowded_until: Instant,
+    /// Like `crowded_until`, for short work too.
+    busy_until: Instant,
 }
 
 fn median(numbers: impl Iterator<Item = f32>) -> Option<f32> {
@@ -100,6 +102,7 @@ impl Paces {
             scan_seconds,
             disk_share,
             crowded_until: now,
+            busy_until: now,
         }
     }
 
@@ -135,6 +138,11 @@ impl Paces {
         strains.into_iter().map(move |strain| 1.0 - MOST_RELIEF * (strain - usual).max(0.0))
     }
 
+    /// Whether work has lately queued on most nodes.
+    pub fn are_nodes_busy(&self, now: Instant) -> bool {
+        now < self.busy_until
+    }
+
     /// How long the median node of such a round has lately taken.
     pub fn usual_time(&self, work: Work, now: Instant) -> Duration {
         Duration::from_secs_f64(self.round_seconds[work as usize].value(QUICK_ROUNDS, now))
@@ -146,6 +154,10 @@ impl Paces {
             let own =
                 Duration::from_micros(spent.map_or(0, |spent| spent.work_us.saturating_add(spent.idle_us)));
             self.note_wait(*node, work, took.saturating_sub(own), now);
+        }
+        let queues = timings.iter().filter_map(|it| Some(it.spent?.queue_us as f32));
+        if median(queues) > Some(CROWDED_QUEUE_US as f32) {
+            self.busy_until = now + CROWDED_FOR;
         }
         let cpu_seconds =
             timings.iter().filter_map(|it| it.spent).map(|it| it.cpu_us as f64 / 1e6).sum::<f64>();
