@@ -37,12 +37,14 @@ struct Seed {
 
 impl Job {
     pub(super) fn scout(&self, plan: &Plan) -> Option<Scouted> {
+        // Advice rests on more documents than this node has, so nothing that is found here would beat it.
+        if self.advisor.cutoff().is_some() {
+            return None;
+        }
         let seeds = self.best_texts.get().and_then(|texts| self.seeds_among(texts));
         let seeds =
             seeds.map(|seeds| self.estimated(seeds, plan)).filter(|it| it.len() > self.query.limit as usize);
-        seeds
-            .map(Scouted::Seeds)
-            .or_else(|| self.advisor.cutoff().is_none().then(|| self.scout_first_planes(plan))?)
+        seeds.map(Scouted::Seeds).or_else(|| self.scout_first_planes(plan))
     }
 
     /// Most of a sum's hits are among its very best texts.
