@@ -8,7 +8,7 @@ use tideline_model::{
     AccessFilter, Author, Change, CollectionId, Dated, Digest, DocId, Error, ErrorCode, Grant, GroupGrant,
     LeftOut, Patch, PatchByFilter, Result, Search, Sent, Snapshot, Write,
 };
-use tideline_replication::{Conditions, IdempotencyKey};
+use tideline_replication::{Conditions, IdempotencyKey, SenderCheck};
 use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::Lane;
 use tideline_search::Options;
@@ -56,6 +56,7 @@ pub struct WriteTarget<'a> {
     pub reserve_full_pages: Option<&'a (dyn Fn() -> Result<()> + Sync)>,
     pub author: Option<&'a Author>,
     pub credential: Option<&'a Credential>,
+    pub sender_check: Option<&'a SenderCheck<'a>>,
 }
 
 impl<'a> WriteTarget<'a> {
@@ -76,6 +77,7 @@ impl<'a> WriteTarget<'a> {
             reserve_full_pages: None,
             author: None,
             credential: None,
+            sender_check: None,
         }
     }
 
@@ -287,27 +289,14 @@ impl Node {
         key: Option<IdempotencyKey<'_>>,
         demands: Demands,
     ) -> Result<Snapshot> {
-        let WriteTarget { collection, sent, access_filter, may_hide, .. } = target;
+        let WriteTarget { collection, sent, access_filter, may_hide, credential, sender_check, .. } = target;
         let guard = Some(self.guard(Dated(collection, sent), demands.has_clients_condition()));
         let (write, demands) =
             (Write { author: target.author.cloned(), ..write }, Demands { may_hide, ..demands });
+        let plain =
+            Conditions { sender_check, guard, salts_upserts: true, credential, ..Conditions::default() };
         if access_filter.is_none() && demands.are_none() {
-            return self
-                .replication
-                .writer
-                .write_if(
-                    collection,
-                    write,
-                    key,
-                    &Conditions {
-                        check: None,
-                        guard,
-                        salts_upserts: true,
-                        credential: target.credential,
-                        last_purge: None,
-                    },
-                )
-                .await;
+            return self.replication.writer.write_if(collection, write, key, &plain).await;
         }
         let mut presumed = Vec::from_iter(target.filter_made_for);
         let found;
@@ -325,13 +314,7 @@ impl Node {
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
         let last_purge =
             demands.last_purge.filter(|_| self.log.cluster_state().version() >= tideline_model::Version::V8);
-        let conditions = &Conditions {
-            check: Some(&check),
-            guard,
-            salts_upserts: true,
-            credential: target.credential,
-            last_purge,
-        };
+        let conditions = &Conditions { check: Some(&check), last_purge, ..plain };
         match demands.validated_for {
             Some(_) => self.replication.writer.write_validated_if(collection, write, key, conditions).await,
             None => self.replication.writer.write_if(collection, write, key, conditions).await,

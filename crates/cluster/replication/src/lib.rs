@@ -113,7 +113,7 @@ use tokio::sync::watch;
 pub use usage::NodeUsage;
 use warmth::Warmth;
 use work_limits::WorkLimits;
-pub use write::conditions::{Check, Checked, Conditions, Guard};
+pub use write::conditions::{Check, Checked, Conditions, Guard, SenderCheck};
 pub use write::restore::StoredBatch;
 pub use write::{IdempotencyKey, Writer};
 

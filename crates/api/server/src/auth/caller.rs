@@ -143,6 +143,11 @@ impl Caller {
         Ok(())
     }
 
+    /// Whether the caller may do anything, so that the log can only say whether they are let in at all.
+    pub fn is_all_powerful(&self) -> bool {
+        matches!(self, Self::Anyone | Self::Root(_))
+    }
+
     /// Fails if a person has other grants than this node knew of, so that a refusal by those may be wrong.
     pub(super) async fn confirm_refusal(&self, app: &App) -> Result<()> {
         let Self::Person(_) = self else { return Ok(()) };

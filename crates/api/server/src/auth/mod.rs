@@ -5,7 +5,8 @@
 //! state, which costs a round trip to the leader. A search makes that round trip anyway to choose
 //! its snapshot. To avoid making it twice, a search is let in by the node's local state, and its
 //! key is checked again before the response is sent. By then the local state is as new as the
-//! search's own read.
+//! search's own read. A write makes that round trip too, and shares it with other writes. If its caller
+//! may do anything, the writer judges them by that read, and only a refusal costs another.
 
 mod browsers;
 mod caller;
@@ -29,7 +30,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use tideline_api::{GROUP_HEADER, POSITION_HEADER, USER_HEADER};
+use tideline_api::{CollectionBody, GROUP_HEADER, POSITION_HEADER, USER_HEADER};
 use tideline_model::{Error, ErrorCode, Result};
 use tideline_scheduler::{Phase, RequestContext, timed};
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
@@ -65,6 +66,7 @@ struct AuthenticatedRequest<'a> {
     may_change: bool,
     destroys: bool,
     needs_quorum: bool,
+    is_judged_by_writer: bool,
     /// Why the request is refused whatever its key may do, if it is.
     flaw: Option<Error>,
     /// `None` if the request is not logged.
@@ -149,6 +151,10 @@ pub async fn authorize(
     let is_known = app.node.log.cluster_state().collection(&collection).is_ok();
     let consumer =
         Consumer { collection: if is_known { collection.clone() } else { String::new() }, key: key.into() };
+    // A collection's uid is looked up before the handler runs, in a state that must be up to date.
+    let is_judged_by_writer = route.as_str() == "/v1/collections/{name}/write"
+        && caller.is_all_powerful()
+        && !request.headers().contains_key(CollectionBody::UID_HEADER);
     let authenticated = AuthenticatedRequest {
         app: &app,
         caller,
@@ -159,6 +165,7 @@ pub async fn authorize(
         destroys,
         // A node that has been removed can no longer read the log.
         needs_quorum: !needs_no_quorum(route.as_str()) && !app.node.log.is_dismissed(),
+        is_judged_by_writer,
         flaw,
         record,
     };
@@ -242,6 +249,14 @@ impl AuthenticatedRequest<'_> {
         {
             response = ErrorResponse::from(error).into_response();
         }
+        // The write may have been refused before the writer saw it.
+        if self.is_judged_by_writer
+            && may_have_changed
+            && response.status().is_client_error()
+            && let Err(error) = Box::pin(self.caller.confirm(self.app)).await
+        {
+            response = ErrorResponse::from(error).into_response();
+        }
         // An operator must be able to see the cluster's status beside clients who have filled the node with answers.
         let is_for_operator =
             self.permission == Permission::Overview && self.app.responses.check_overdraft().is_ok();
@@ -253,7 +268,7 @@ impl AuthenticatedRequest<'_> {
     async fn enter(&mut self) -> Result<Caller> {
         self.flaw.take().map_or(Ok(()), Err)?;
         if !self.is_search {
-            self.caller.renew(self.app, self.needs_quorum).await?;
+            self.caller.renew(self.app, self.needs_quorum && !self.is_judged_by_writer).await?;
         }
         suspension::admit(&self.app.node, &self.caller, self.destroys).await?;
         let allowed =

@@ -17,6 +17,7 @@ use tideline_node::WriteTarget;
 use tideline_runtime::{BULK_BYTES, Charge, Memory, Purpose, joined};
 use tideline_scheduler::{Phase, inherit, timed};
 use tideline_search::Options;
+use tideline_state::{ClusterState, Credential};
 use tracing::Instrument;
 use utoipa::IntoParams;
 
@@ -41,7 +42,7 @@ pub(super) struct Destination {
     filter_made_for: Option<CollectionId>,
     may_hide: bool,
     author: Author,
-    credential: Option<tideline_state::Credential>,
+    credential: Option<Credential>,
 }
 
 impl Destination {
@@ -50,10 +51,20 @@ impl Destination {
         app: &App,
         caller: &Grantee,
         user: &User,
-        Dated(name, sent): Dated<&str>,
+        name: Dated<&str>,
         idempotency_key: Option<String>,
     ) -> Result<Self> {
         let credential = caller.credential(app, caller.group_grant().map(|it| &it.group)).await?;
+        Ok(Self { credential, ..Self::unconfirmed(app, caller, user, name, idempotency_key)? })
+    }
+
+    fn unconfirmed(
+        app: &App,
+        caller: &Grantee,
+        user: &User,
+        Dated(name, sent): Dated<&str>,
+        idempotency_key: Option<String>,
+    ) -> Result<Self> {
         let (access_filter, filter_made_for) =
             caller.access_filter_in(name, &app.node.log.cluster_state())?.unzip();
         Ok(Self {
@@ -65,7 +76,7 @@ impl Destination {
             filter_made_for,
             may_hide: caller.grant().may_hide(),
             author: caller.author(user),
-            credential,
+            credential: None,
         })
     }
 
@@ -83,6 +94,7 @@ impl Destination {
             reserve_full_pages: None,
             author: Some(&self.author),
             credential: self.credential.as_ref(),
+            sender_check: None,
         }
     }
 }
@@ -108,11 +120,17 @@ pub async fn write(
     let (((unchanged_since, (write, key)), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, parse)).await?;
     let caller = caller.for_write(&app, &name, &write).await?;
-    let destination = Destination::confirm(&app, &caller, &user, Dated(&name, sent), key).await?;
-    let node = app.node.clone();
+    let destination = match caller.is_all_powerful() {
+        true => Destination::unconfirmed(&app, &caller, &user, Dated(&name, sent), key)?,
+        false => Destination::confirm(&app, &caller, &user, Dated(&name, sent), key).await?,
+    };
+    let shared = app.clone();
     let task = async move {
         let _held = (share, permit);
-        node.write_if_unchanged(destination.target(), write, unchanged_since).await
+        let is_valid = |cluster_state: &ClusterState| caller.is_valid_in(&shared, cluster_state);
+        let sender_check = caller.is_all_powerful().then_some(&is_valid as _);
+        let target = WriteTarget { sender_check, ..destination.target() };
+        shared.node.write_if_unchanged(target, write, unchanged_since).await
     };
     let snapshot = joined(app.writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, snapshot, json(&WriteResponse { snapshot })))

@@ -27,6 +27,9 @@ const MAX_LINKINGS: u64 = 32;
 /// documents may have been purged since that state.
 pub type Check<'a> = dyn Fn(Arc<ClusterState>) -> BoxFuture<'a, Result<Option<Checked>>> + Sync + 'a;
 
+/// Refuses a write's sender, by a cluster state that holds all that was committed before the write began.
+pub type SenderCheck<'a> = dyn Fn(&ClusterState) -> Result<()> + Sync + 'a;
+
 /// What a [`Check`] looked at: the write's documents, at this snapshot. The commit is refused if another write
 /// may have changed them since.
 #[derive(Clone)]
@@ -52,6 +55,8 @@ pub trait Guard: Send + Sync {
 /// What a write's commit depends on, and how it is made.
 #[derive(Clone, Default)]
 pub struct Conditions<'a> {
+    /// It runs first of all, so a sender whom it refuses isn't even told the outcome of an earlier try.
+    pub sender_check: Option<&'a SenderCheck<'a>>,
     pub check: Option<&'a Check<'a>>,
     pub guard: Option<Arc<dyn Guard>>,
     /// Whether its upserts get salts, once the cluster has version 7.

@@ -179,6 +179,7 @@ impl Writer {
             true => self.join_group().await?,
             false => (self.log.read_index().await?, Group::none()),
         };
+        conditions.sender_check.iter().try_for_each(|check| check(&cluster_state))?;
         let collection = cluster_state.collection(name)?.clone();
         collection.require_writable()?;
         let id = collection.id;
