@@ -102,6 +102,8 @@ def check_seal(manifest):
     scopes += "automatic" if seal.get("automatic") else ""
     if "added_at" in seal or "names_changed_at" in seal:
         scopes += compact([seal.get("added_at", {}), seal.get("names_changed_at")])
+    if "neighbours" in seal:
+        scopes += compact(["neighbours", seal["neighbours"]])
     key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(seal["signer"]))
     key.verify(bytes.fromhex(seal["signature"]), H("tideline whole seal", first, compact(whole) + scopes))
 

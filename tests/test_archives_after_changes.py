@@ -107,7 +107,6 @@ def test_a_drop_waits_for_a_backup_that_has_erased_the_purge(tmp_path, past):
         promise(code != 0 or "secret" not in case.archived_text(), said)
 
 
-@KNOWN_ISSUE
 def test_the_way_back_has_the_closed_matters(previous, tmp_path):
     with Cluster(tmp_path / "cluster", 1, previous) as cluster:
         case = Case(cluster, shards=1)
@@ -115,14 +114,20 @@ def test_the_way_back_has_the_closed_matters(previous, tmp_path):
         must(cluster, previous, "collection", "close", case.name, "--archive", "cold")
         must(cluster, previous, "backup", "--archive", "way-back")
         install(cluster, PROGRAM, 0)
-        case.ok("PUT", "/holds/case-1")
-        must(cluster, PROGRAM, "backup", "--archive", "archive")
+        for label in "case-1", "case-2":
+            case.ok("PUT", f"/holds/{label}")
+            must(cluster, PROGRAM, "backup", "--archive", "archive")
+        must(cluster, PROGRAM, "check-archive", "--archive", "cold")
     with Cluster(tmp_path / "old-again", 1, previous) as cluster:
         said = [
             command(cluster, previous, "restore", case.name, "--archive", it) for it in ("way-back", "cold")
         ]
         found = Case(cluster, case.name).found()
         promise(found == ["a"], said)
+    for program in previous, PROGRAM:
+        with Cluster(tmp_path / secrets.token_hex(4), 1, program) as cluster:
+            must(cluster, program, "restore", "--archive", "cold")
+            assert Case(cluster, case.name).ok("GET", "")["holds"] == ["case-1", "case-2"]
 
 
 def test_a_second_site_goes_on_saving_its_own_keys_after_the_upgrade(previous, tmp_path):
@@ -148,30 +153,93 @@ def test_a_second_site_goes_on_saving_its_own_keys_after_the_upgrade(previous, t
         promise(answer.status_code == 401, said)
 
 
-@pytest.mark.parametrize(
-    "past", [*(pytest.param(it, marks=KNOWN_ISSUE) for it in ("an upgrade", "a restore")), "another spelling"]
-)
-def test_a_missing_mount_gets_no_plain_archive(previous, tmp_path, past):
+PASTS = [
+    "an upgrade",
+    "an upgrade, and a backup elsewhere",
+    "a restore",
+    "a restore from 0.9.0",
+    "following",
+    "another spelling",
+    "a link that is new",
+    "a link that is left out",
+    "a folder beside it",
+]
+
+
+@pytest.mark.parametrize("location", ["mount", "mount/archive"])
+@pytest.mark.parametrize("past", PASTS)
+def test_a_missing_mount_gets_no_plain_archive(previous, tmp_path, past, location):
     Path("key").write_text(SECRET_KEY)
-    program = previous if past == "an upgrade" else PROGRAM
+    Path(location).mkdir(parents=True)
+    Path("link").symlink_to("mount")
+    linked, program = (
+        location.replace("mount", "link"),
+        previous if "upgrade" in past or "0.9" in past else PROGRAM,
+    )
     with Cluster(tmp_path / "first", 1, program) as cluster, Cluster(tmp_path / "second", 1) as other:
-        case, location = Case(cluster, shards=1), "archive"
+        case, used = Case(cluster, shards=1), linked if past == "a link that is left out" else location
         case.write("a", "secret")
-        must(cluster, program, "backup", "--archive", location, "--recipient", PUBLIC_KEY)
-        if past == "an upgrade":
+        must(cluster, program, "backup", "--archive", used, "--recipient", PUBLIC_KEY)
+        reading = ["--archive", location, "--identity", "key"]
+        if "upgrade" in past:
             install(cluster, PROGRAM, 0)
             wait_for_version_8(cluster)
-        elif past == "a restore":
+        elif "restore" in past:
             cluster = other
-            cluster.run("restore", "--archive", location, "--identity", "key")
-        else:
-            location = "first/../archive"
-        Path("archive").rename("unmounted")
-        Path("archive").mkdir()
-        _, said = command(
-            cluster, PROGRAM, "collection", "close", case.name, "--archive", location, "--identity", "key"
+            cluster.run("restore", *reading)
+        elif past == "following":
+            cluster = other
+            with cluster.spawn("restore", "--follow", *reading) as follower:
+                eventually("the follower", lambda: Case(other, case.name).found() == ["a"])
+                follower.kill()
+            cluster.run("collection", "promote", "--all", "--without-archive")
+        others = {
+            "another spelling": f"first/../{location}",
+            "a link that is new": linked,
+            "a folder beside it": "mount/cold",
+        }
+        location, attempts = (
+            others.get(past, location),
+            [["collection", "close", case.name, "--identity", "key"]],
         )
-        promise("secret" not in case.archived_text(), said)
+        if "elsewhere" in past:
+            cluster.run("backup", "--archive", "elsewhere")
+        else:
+            attempts.append(["backup"])
+        Path("mount").rename("unmounted")
+        Path("mount").mkdir()
+        # The first attempt leaves empty folders, which must not help the next.
+        for words in attempts * 2:
+            assert "Is it mounted?" in cluster.refuse(*words, "--archive", location)
+        assert not [it for it in Path("mount").rglob("*") if it.is_file()]
+        cluster.run(*attempts[0], "--archive", location, "--new-archive")
+
+
+@KNOWN_ISSUE
+def test_a_second_archive_of_0_9_misses_its_mount(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", 1, previous) as cluster:
+        Case(cluster, shards=1).write("a")
+        for archive in "daily", "weekly":
+            must(cluster, previous, "backup", "--archive", archive)
+        install(cluster, PROGRAM, 0)
+        wait_for_version_8(cluster)
+        cluster.run("backup", "--archive", "daily")
+        Path("weekly").rename("unmounted")
+        Path("weekly").mkdir()
+        promise(command(cluster, PROGRAM, "backup", "--archive", "weekly")[0] != 0)
+
+
+def test_a_new_archive_needs_no_flag_after_an_upgrade(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", 1, previous) as cluster:
+        case = Case(cluster, shards=1)
+        case.write("a")
+        must(cluster, previous, "backup", "--archive", "backups/monday")
+        install(cluster, PROGRAM, 0)
+        wait_for_version_8(cluster)
+        cluster.run("backup", "--archive", "backups/tuesday")
+        Path("made by hand").mkdir()
+        cluster.run("backup", "--archive", "made by hand")
+        cluster.run("collection", "close", case.name, "--archive", "cold/2027")
 
 
 def test_holds_that_were_once_released_are_placed_again_at_the_same_time(tmp_path):
@@ -184,17 +252,24 @@ def test_holds_that_were_once_released_are_placed_again_at_the_same_time(tmp_pat
         promise(set(case.ok("GET", "")["holds"]) == set(labels), [it[1] for it in said if it[0]])
 
 
-@KNOWN_ISSUE
-def test_a_second_copy_of_a_placing_revives_no_hold_beside_another(own_cluster):
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_a_second_copy_of_a_placing_revives_no_hold_beside_another(own_cluster, is_reopened):
     cluster, case = own_cluster, Case(own_cluster, shards=1)
+    for method in "PUT", "DELETE":
+        case.ok(method, "/holds/case-0")
     position = cluster.http.get(f"{cluster.urls[0]}/v1/position").json()["position"]
     for method, label in [("PUT", "case-1"), ("DELETE", "case-1"), ("PUT", "case-2")]:
         case.ok(method, f"/holds/{label}")
+    if is_reopened:
+        cluster.run("collection", "close", case.name, "--archive", "archive")
+        cluster.run("collection", "open", case.name)
     copy = cluster.http.put(
         f"{cluster.urls[0]}/v1/collections/{case.name}/holds/case-1",
         headers={"Tideline-Position": str(position)},
     )
     promise(case.ok("GET", "")["holds"] == ["case-2"], copy.text)
+    cluster.run("hold", case.name, "case-1")
+    assert case.ok("GET", "")["holds"] == ["case-1", "case-2"]
 
 
 def test_an_opening_takes_the_holds_that_the_archive_has(tmp_path):

@@ -1,10 +1,12 @@
 """A cell or a part that has a second reading is read rightly, marked or refused."""
 
 import json
+import os
+import shutil
 
 import pytest
 
-from known_issues import KNOWN_ISSUE, promise
+from known_issues import promise
 from support import ROOT, TIMEOUT_S
 from test_import_ordinary_files import importer, save  # noqa: F401
 from test_load_files import documents, kinds
@@ -45,17 +47,28 @@ def test_an_exported_keyword_with_a_semicolon_stays_one_in_a_new_collection(impo
     assert kinds(cluster, importer.name) == attributes
 
 
-@KNOWN_ISSUE
-def test_an_exported_keyword_with_a_bare_semicolon_stays_one_in_a_new_collection(importer, cluster):  # noqa: F811
-    source = cluster.client().create_collection(f"{importer.name}-source", attributes={"note": "keyword"})
-    source.write([{"id": "a", "text": "x", "note": "a;b"}])
-    cluster.run("export", source.name, "--all-attributes", "-o", "out.csv")
-    note = importer.read("out.csv", None, "--cells=exported")["a"]["note"]
-    assert note in ["a;b", ["a", "b"]]
-    promise(note == "a;b", note)
+@pytest.mark.parametrize("flags", [[], ["--cells=exported"], ["--cells=edited"]])
+@pytest.mark.parametrize("file", ["out.csv", "out.dat"])
+def test_an_exported_keyword_with_a_bare_semicolon_stays_one_in_a_new_collection(
+    importer,  # noqa: F811
+    cluster,
+    file,
+    flags,
+):
+    attributes = {"note": "keyword", "tags": "keyword", "gist": "text", "issues": "keywords"}
+    source = cluster.client().create_collection(f"{importer.name}-source", attributes=attributes)
+    source.write(
+        [{"id": "a", "text": "x", "note": "a;b", "tags": "c; d", "gist": "e;f", "issues": ["a", "b"]}]
+    )
+    cluster.run("export", source.name, "--all-attributes", "-o", file)
+    assert importer.read(file, None, *flags) == documents(cluster, source.name)
+    assert kinds(cluster, importer.name) == attributes
+    shutil.rmtree("out_TEXT", ignore_errors=True)
+    source.write([{"id": "a", "issues": ["a", "b"]}])
+    cluster.run("export", source.name, "--all-attributes", "-o", file)
+    assert not os.path.exists(f"{file}.kinds.json")
 
 
-@KNOWN_ISSUE
 @pytest.mark.parametrize("connector", ["w5", "within 5"])
 def test_a_misspelt_connector_in_a_term_list_is_no_silent_phrase(importer, cluster, connector):  # noqa: F811
     importer.read("in.csv", f"{HEAD}Title\nA-1,The price that we were fixing,x\n")

@@ -178,7 +178,8 @@ def test_a_follower_is_promoted_although_its_archive_is_lost_in_the_middle_of_a_
 
     Path("receipt.json").write_text(json.dumps(eventually("the scopes' chains", receipt_with_a_root)))
     sites.second.run("disclose", "receipt.json", "-o", "package", "--accept", "--include-privileged")
-    sites.second.run("backup", *ALL)
+    assert "Is it mounted?" in sites.second.refuse("backup", *ALL)
+    sites.second.run("backup", *ALL, "--new-archive")
     Path("signers.json").write_text(sites.second.run("signers"))
     sites.second.run("verify", "package", *TRUST)
     sites.second.run("verify", "answer.json", *ALL, *TRUST)

@@ -72,7 +72,6 @@ def test_the_first_site_acknowledges_no_write_that_a_promotion_lacks(sites):  # 
     promise(not answer.is_success or sites.copy(case).found() == ["a", "b"])
 
 
-@KNOWN_ISSUE
 def test_an_excerpt_shows_no_occurrence_that_the_search_rules_out(cluster):
     text = f"Privileged and confidential. {'The agenda follows below. ' * 40}Keep this privileged advice."
     search = {"filter": {"match": "privileged NOT W/2 confidential"}, "include": ["excerpt"]}

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from archive_reader import newest_record
-from known_issues import KNOWN_ISSUE, promise
+from known_issues import promise
 from memory_bucket import Endpoint, MemoryBucket, refused
 from support import PROGRAM, TIMEOUT_S, Cluster, Proxy, eventually
 from test_archives import Case, lose_power  # noqa: F401
@@ -382,7 +382,6 @@ def test_a_matter_that_the_last_release_closed_opens_and_its_archive_goes_on(tmp
         cluster.run("check-archive", *ALL)
 
 
-@KNOWN_ISSUE
 def test_a_restored_clusters_first_backup_misses_its_mount(case, tmp_path):
     case.cluster.run("backup", *ALL)
     with Cluster(tmp_path / "restored", nodes=1) as restored:

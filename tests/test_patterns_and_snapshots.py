@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import tideline
-from known_issues import KNOWN_ISSUE, promise
+from known_issues import promise
 from support import Cluster, eventually
 from test_pairs_of_changes import Gateway
 from test_second_site import sites  # noqa: F401
@@ -257,7 +257,6 @@ def test_one_backup_gives_a_second_site_one_snapshot_of_busy_matters(sites):  # 
     assert answer["snapshot"] >= max(it["snapshot"] for it in sites.second.client().collections())
 
 
-@KNOWN_ISSUE
 def test_a_second_site_answers_no_pattern_without_a_matter_that_has_yet_to_arrive(sites):  # noqa: F811
     for name in "m-late", "m-early":
         sites.first.client().create_collection(name).write([{"id": "a", "text": "bid"}])
@@ -266,6 +265,27 @@ def test_a_second_site_answers_no_pattern_without_a_matter_that_has_yet_to_arriv
         eventually("the matter", lambda: "hits" in search(sites.second, ALL | {"collections": ["m-early"]}))
     answer = search(sites.second, ALL)
     promise("error" in answer or bits(answer) == bits(search(sites.first, ALL)))
+
+
+@pytest.mark.parametrize("late", ["m-a", "m-c", "m-e"])
+def test_a_matter_that_is_made_later_stops_only_its_own_patterns_until_it_arrives(sites, late):  # noqa: F811
+    def make(*names):
+        for name in names:
+            sites.first.client().create_collection(name).write([{"id": "a", "text": "bid"}])
+        sites.first.run("backup", "--archive", "archive")
+
+    def is_alike(pattern):
+        here, there = (search(it, ALL | {"collections": [pattern]}) for it in (sites.second, sites.first))
+        return "hits" in here and bits(here) == bits(there)
+
+    make("m-b", "m-d", "n-b")
+    with sites.following("m-b", "m-d", "n-b"):
+        eventually("the matters", lambda: is_alike("m-*") and is_alike("n-*"))
+        make(late, "o")
+        eventually("the renewals", lambda: "has not arrived" in str(search(sites.second, ALL)))
+        eventually("the other pattern", lambda: is_alike("n-*"))
+    with sites.following():
+        eventually("the late matter", lambda: is_alike("m-*") and is_alike("*"))
 
 
 def test_a_search_that_a_drop_overtakes_names_it(own_cluster):

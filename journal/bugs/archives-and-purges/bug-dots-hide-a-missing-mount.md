@@ -6,7 +6,7 @@
 
 **Cause.** The log knows a location by its spelling.
 
-**Cure.** An archive's address has each `..` resolved. Later links stay, since their targets may go with the mount. The first command after an upgrade or a restore is still unguarded.
+**Cure.** An archive's address has each `..` resolved. Later links stay, since their targets may go with the mount. [Other paths](bug-missing-mount-after-a-restore.md) were cured later.
 
 **Tests.** `test_a_missing_mount_gets_no_plain_archive`
 

@@ -2,8 +2,12 @@
 
 **Found by** a model that looked for other examples of faults that 0.9.0 had cured.
 
-**Cause.** `highlight/focus.rs` follows `W/n` and `PRE/n`, but takes the left side of `NOT W/n` for a word that is asked for by itself.
+**How it showed.** A search that passes over a footer's `privileged and confidential` showed that very footer.
 
-**Open.** No cure was tried yet. One must hold an occurrence back until its right side can no longer follow, and `verify` must go on accepting saved excerpts that were chosen by today's rule.
+**Cause.** The left side of `NOT W/n` was taken for a word that is asked for by itself.
 
-**Test.** `test_an_excerpt_shows_no_occurrence_that_the_search_rules_out` is expected to fail.
+**Fix.** Both sides are followed in the same pass, and an occurrence is held back until no right side can still rule it out. `verify` also accepts an excerpt that was chosen by the old rule.
+
+**Tests.** `the_anchor_of_an_exclusion_starts_an_occurrence_that_is_not_ruled_out`, against a slow twin, and `test_an_excerpt_shows_no_occurrence_that_the_search_rules_out`
+
+**Cost.** Such a search reads each hit's text up to the first occurrence that counts.

@@ -143,6 +143,7 @@ impl RetentionClient {
             vague_through: None,
             added_at: Default::default(),
             names_changed_at: None,
+            neighbours: Vec::new(),
             model_sketch: None,
             is_automatic: false,
         };

@@ -116,6 +116,11 @@ pub struct Seal {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub names_changed_at: Option<Snapshot>,
+    /// For the collections before and after it by name: how many bytes the names begin with alike, and the position that created
+    /// it. A second site thus knows whether it has all that fit a pattern. Only a key for all collections gets them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub neighbours: Vec<(usize, Snapshot)>,
     /// The numbers by which a node knows the embedding model that the vectors came from.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub model_sketch: Vec<u32>,
@@ -376,6 +381,7 @@ impl Seal {
                     || self.automatic
                     || !self.added_at.is_empty()
                     || self.names_changed_at.is_some()
+                    || !self.neighbours.is_empty()
                     || !self.model_sketch.is_empty()
             }
             Some(Self::VERSION) => self.key_ends.is_some() || self.cover.is_some(),
@@ -437,6 +443,9 @@ impl Seal {
         }
         if !self.added_at.is_empty() || self.names_changed_at.is_some() {
             values.extend(serde_json::to_vec(&(&self.added_at, self.names_changed_at)).expect("plain data"));
+        }
+        if !self.neighbours.is_empty() {
+            values.extend(serde_json::to_vec(&("neighbours", &self.neighbours)).expect("plain data"));
         }
         if !self.model_sketch.is_empty() {
             values.extend(serde_json::to_vec(&self.model_sketch).expect("plain data"));

@@ -12,14 +12,16 @@ pub struct Renewal {
     pub through: Snapshot,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub names_changed_at: Option<Snapshot>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub neighbours: Vec<(usize, Snapshot)>,
     pub sealed_at: String,
     pub signer: String,
     pub signature: String,
 }
 
 impl From<Seal> for Renewal {
-    fn from(Seal { through, names_changed_at, sealed_at, signer, signature, .. }: Seal) -> Self {
-        Self { through, names_changed_at, sealed_at, signer, signature }
+    fn from(Seal { through, names_changed_at, neighbours, sealed_at, signer, signature, .. }: Seal) -> Self {
+        Self { through, names_changed_at, neighbours, sealed_at, signer, signature }
     }
 }
 
@@ -30,9 +32,10 @@ impl Seal {
     /// The seal that a renewal stands for. Its signature is valid only if the renewal is of this one.
     pub fn renewed(
         &self,
-        Renewal { through, names_changed_at, sealed_at, signer, signature }: Renewal,
+        Renewal { through, names_changed_at, neighbours, sealed_at, signer, signature }: Renewal,
     ) -> Self {
-        let mut renewed = Self { through, names_changed_at, sealed_at, signer, signature, ..self.clone() };
+        let mut renewed =
+            Self { through, names_changed_at, neighbours, sealed_at, signer, signature, ..self.clone() };
         for end in renewed.ends.iter_mut().flat_map(|ends| ends.values_mut()) {
             if end.in_use_through == self.through && end.retired_at.is_none() {
                 end.in_use_through = through;
@@ -43,10 +46,11 @@ impl Seal {
 
     /// A digest of all that it says of the collection, which a renewal leaves as it is.
     pub fn gist(&self) -> Digest {
-        let (names_changed_at, sealed_at, signer, signature) = Default::default();
+        let (names_changed_at, neighbours, sealed_at, signer, signature) = Default::default();
         let timeless = self.renewed(Renewal {
             through: Snapshot(u64::MAX),
             names_changed_at,
+            neighbours,
             sealed_at,
             signer,
             signature,

@@ -219,8 +219,6 @@ async fn try_backup(
     mut options: BackupOptions,
 ) -> Result<BackupSummary> {
     let _lock = archive.prepare(collection).await?;
-    // A folder that was made beneath a mount that has just gone would take the runs.
-    archive.require_root().await?;
     let newest = &archive.newest(collection, MANIFEST).await?;
     let old = Reader::decode(archive, collection, newest).map_err(|error| match error.is::<Misplaced>() {
         true => error,

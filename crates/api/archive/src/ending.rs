@@ -52,6 +52,16 @@ impl Reader {
         self.ending().await.or_else(|error| if is_of_store(&error) { Err(error) } else { Ok(None) })
     }
 
+    /// The file in which an earlier release has ended this very backup, if the standing has its collection closed here.
+    pub(crate) async fn earlier_file_for(&self, standing: &Standing) -> Result<Option<String>> {
+        let (seal, name) = (self.stored_seal(), file_name(self.stored_seal()));
+        let is_closed_here =
+            standing.ending.as_ref().is_some_and(|it| it.closure.is_some() && it.elsewhere().is_none());
+        let is_kept =
+            is_closed_here && standing.owner.is_none() && self.archive.has(&seal.collection, &name).await?;
+        Ok(is_kept.then_some(name))
+    }
+
     fn ending_path(&self) -> String {
         if self.record.number == 0 { self.path(&file_name(self.stored_seal())) } else { self.record_path() }
     }

@@ -11,17 +11,29 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use tempfile::TempPath;
+use tempfile::{NamedTempFile, TempPath};
 
 /// A file is written under its name, this mark and a number, and is then renamed.
 const DRAFT_MARK: char = '#';
 
-/// Makes a folder and its missing parents, which only their owner can enter.
-pub fn create(folder: &Path) -> io::Result<()> {
+/// Makes a folder and its missing parents, which only their owner can enter. Returns the highest of those that it has made.
+pub fn create(folder: &Path) -> io::Result<Option<PathBuf>> {
     let folder = std::path::absolute(folder)?;
     let missing: Vec<&Path> = folder.ancestors().take_while(|it| !it.exists()).collect();
     DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-    missing.into_iter().try_for_each(sync_parent)
+    missing.iter().try_for_each(|it| sync_parent(it))?;
+    missing.last().map(|it| it.canonicalize()).transpose()
+}
+
+/// Of this folder and those around it, the highest that has no file at any depth. Nothing is mounted on it or beneath it.
+pub fn bare_around(real: &Path) -> Option<&Path> {
+    real.ancestors().take_while(|it| is_bare(it)).last()
+}
+
+fn is_bare(folder: &Path) -> bool {
+    let device = |path: &Path| path.symlink_metadata().ok().filter(|it| it.is_dir()).map(|it| it.dev());
+    folder.parent().is_some_and(|parent| device(parent) == device(folder))
+        && fs::read_dir(folder).is_ok_and(|mut all| all.all(|it| it.is_ok_and(|it| is_bare(&it.path()))))
 }
 
 /// The data folder of a node on this machine in which the path lies, or would once it is made.
@@ -63,14 +75,16 @@ pub fn lock(folder: &Path) -> Result<Option<File>> {
     }
 }
 
-/// Writes the draft of a file, which only its owner can read. It is deleted if it is dropped.
-pub fn draft(path: &Path, pieces: &[impl AsRef<[u8]>]) -> io::Result<TempPath> {
+/// Makes the empty draft of a file, which only its owner can read. It is deleted if it is dropped.
+pub fn draft(path: &Path) -> io::Result<NamedTempFile> {
     // Two machines may write the same file at once, from processes with the same id.
     let draft = format!("{}{DRAFT_MARK}{}", path.display(), RandomState::new().hash_one(path));
-    let mut file = create_private(draft.as_ref())?;
-    let draft = TempPath::try_from_path(draft)?;
-    pieces.iter().try_for_each(|piece| file.write_all(piece.as_ref()))?;
-    file.sync_all().map(|()| draft)
+    Ok(NamedTempFile::from_parts(create_private(draft.as_ref())?, TempPath::try_from_path(draft)?))
+}
+
+pub fn fill(mut draft: NamedTempFile, pieces: &[impl AsRef<[u8]>]) -> io::Result<TempPath> {
+    pieces.iter().try_for_each(|piece| draft.as_file_mut().write_all(piece.as_ref()))?;
+    draft.as_file().sync_all().map(|()| draft.into_temp_path())
 }
 
 /// Replaces a file atomically with its draft.

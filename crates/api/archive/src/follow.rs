@@ -95,7 +95,7 @@ impl<'a> SecondSite<'a> {
                 self.archive.folders().await?.into_iter().chain(self.known.followers.keys().cloned()),
             );
         }
-        // Until a new collection has a follower, a pattern would answer without it.
+        // Until a new collection has a follower, a pattern that it fits is refused.
         let mut names = Vec::from_iter(names);
         names.sort_by_key(|name| self.known.followers.contains_key(name));
         let follow = |name: String| async move {

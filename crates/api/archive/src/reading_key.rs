@@ -32,7 +32,7 @@ impl ReadingKey {
             let secret = recipients.new_secret_key();
             if let Some((keys, file)) = keys.zip(file.as_ref()) {
                 _ = folder::create(keys)
-                    .and_then(|()| folder::publish(folder::draft(file, &[&secret])?, file));
+                    .and_then(|_| folder::publish(folder::fill(folder::draft(file)?, &[&secret])?, file));
             }
             recipients.with_secret_key(&secret).expect("the key is of the recipients' kind")
         };

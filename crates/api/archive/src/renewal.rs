@@ -49,7 +49,6 @@ pub async fn renew(
         // Those of dropped and closed collections stay, and those of other clusters.
         let mut all = archive.read_renewals().await?;
         all.append(&mut renewals);
-        archive.require_root().await?;
         archive.put(ROOT, RENEWALS, serde_json::to_vec(&all)?).await?;
     }
     Ok(summaries)

@@ -2,8 +2,11 @@
 //!
 //! A path says nothing of what is behind it: without its mount it is an empty folder on the machine's own disk. So the
 //! cluster's log remembers the ids that each location has had, and any other archive there is refused until it is called new.
+//! A mount point without its mount is a folder without any file. One of those is refused too if an archive has been beneath it.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -11,6 +14,7 @@ use tideline_client::Failover;
 use tideline_model::Digest;
 
 use crate::encryption::Recipients;
+use crate::folder;
 use crate::record::{Expected, Root, VERSION, require_version};
 use crate::series::{Newest, Overtaken};
 use crate::store::{Archive, ROOT};
@@ -20,10 +24,16 @@ pub(crate) const ARCHIVE: &str = ".archive";
 const MOST_TRIES: usize = 8;
 
 /// Asks what the cluster knows of a location. The reply is a [`KnownArchives`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ArchiveRequest {
     pub location: String,
+    /// Its path without links, if that is another.
+    pub real: Option<String>,
+    /// The highest folder around it that has no file, and so may be a mount point without its mount.
+    pub bare_folder: Option<String>,
+    /// Whether the command takes a backup from there, for the log to remember.
+    pub is_read: bool,
     /// The archive that is there, for the log to remember.
     pub id: Option<String>,
     /// The digest of the recipients that the command has named for it.
@@ -34,10 +44,18 @@ pub struct ArchiveRequest {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct KnownArchives {
-    /// The ids that the location has had, each with the digest of its recipients if the cluster has named any.
-    pub ids: Vec<(String, Option<String>)>,
-    /// Whether a collection is closed into the location, as it may be since before archives had ids.
-    pub has_closed: bool,
+    /// The ids that each spelling of the location has had, each with the digest of its recipients if the cluster has named any.
+    pub ids: Vec<Vec<(String, Option<String>)>>,
+    /// Whether the cluster has written, read or closed into an archive there, or anywhere in the bare folder.
+    pub is_used: bool,
+    /// Whether it may have done so before it recorded that, and the doubt is reason enough to refuse a bare folder.
+    pub may_be_used: bool,
+}
+
+impl ArchiveRequest {
+    pub fn spellings(&self) -> impl Iterator<Item = &String> {
+        [&self.location].into_iter().chain(&self.real)
+    }
 }
 
 impl Root {
@@ -85,31 +103,57 @@ impl Archive {
         recipients: &Recipients,
         is_for_closing: bool,
     ) -> Result<Expected> {
-        let question =
-            ArchiveRequest { location: self.address()?, id: None, recipients: None, is_for_closing };
+        let question = ArchiveRequest { is_for_closing, ..self.question()? };
         // The log comes first, since it learns an id only after the root has it.
         let known = from_version_7::ask(nodes, &question).await?;
-        let (root, record) = self.settle_root(&known, recipients).await?;
-        let logged = known.ids.into_iter().find(|it| it.0 == root.id).map(|it| it.1);
-        let named = digest_of(recipients);
-        if is_for_closing || logged.as_ref().is_none_or(|logged| named.is_some() && *logged != named) {
+        let (root, record) = self.settle_root(&question, &known, recipients).await?;
+        let of_root = |ids: Vec<(String, _)>| ids.into_iter().find(|it| it.0 == root.id).map(|it| it.1);
+        let (logged, named) = (Vec::from_iter(known.ids.into_iter().map(of_root)), digest_of(recipients));
+        let is_news = |it: &Option<_>| it.as_ref().is_none_or(|logged| named.is_some() && *logged != named);
+        if is_for_closing || logged.iter().any(is_news) {
             let (id, recipients) = (Some(root.id.clone()), named.clone());
             from_version_7::ask(nodes, &ArchiveRequest { id, recipients, ..question }).await?;
         }
         self.first_id.get_or_init(|| root.id.clone());
         Ok(Expected {
-            is_vouched_for: named.or(logged.flatten()) == digest_of(&root.recipients),
+            is_vouched_for: named.or(logged.into_iter().flatten().flatten().next())
+                == digest_of(&root.recipients),
             root,
             record,
         })
     }
 
+    /// Has the cluster remember that there is an archive here, before it has written to that.
+    pub(crate) async fn note_reading(&self, nodes: &Failover) -> Result<()> {
+        let note = async || {
+            from_version_7::ask(nodes, &ArchiveRequest { is_read: true, ..self.question()? }).await?;
+            anyhow::Ok(())
+        };
+        self.is_noted_as_read.get_or_try_init(note).await.copied()
+    }
+
+    fn question(&self) -> Result<ArchiveRequest> {
+        let (location, spell) = (self.address()?, |it: &Path| it.display().to_string());
+        let real = self.folder_of(ROOT).and_then(|it| it.canonicalize().ok());
+        Ok(ArchiveRequest {
+            bare_folder: real.as_deref().and_then(folder::bare_around).map(spell),
+            real: real.as_deref().map(spell).filter(|it| *it != location),
+            location,
+            ..ArchiveRequest::default()
+        })
+    }
+
     /// Makes the root, or changes its recipients, if that is needed.
-    async fn settle_root(&self, known: &KnownArchives, recipients: &Recipients) -> Result<(Root, Newest)> {
+    async fn settle_root(
+        &self,
+        question: &ArchiveRequest,
+        known: &KnownArchives,
+        recipients: &Recipients,
+    ) -> Result<(Root, Newest)> {
         for _ in 0..MOST_TRIES {
             let record = self.newest(ROOT, ARCHIVE).await?;
             let found = Root::decode(&record)?;
-            self.require_known(found.as_ref(), known).await?;
+            self.require_known(found.as_ref(), question, known).await?;
             let mut root = found.clone().unwrap_or_else(Root::new);
             if !recipients.is_empty() {
                 root.recipients = recipients.clone();
@@ -125,14 +169,19 @@ impl Archive {
         bail!(Overtaken)
     }
 
-    async fn require_known(&self, found: Option<&Root>, known: &KnownArchives) -> Result<()> {
+    async fn require_known(
+        &self,
+        found: Option<&Root>,
+        question: &ArchiveRequest,
+        known: &KnownArchives,
+    ) -> Result<()> {
         if self.is_called_new && self.first_id.get().is_none() {
             return Ok(());
         }
-        let ids = BTreeSet::from_iter(known.ids.iter().map(|it| &it.0).chain(self.first_id.get()));
+        let ids = BTreeSet::from_iter(known.ids.iter().flatten().map(|it| &it.0).chain(self.first_id.get()));
         let is_expected = match found {
             _ if !ids.is_empty() => found.is_some_and(|root| ids.contains(&root.id)),
-            None if known.has_closed => !self.contents_of(self.folders().await?).await?.0.is_empty(),
+            None if known.is_used => !self.contents_of(self.folders().await?).await?.0.is_empty(),
             _ => true,
         };
         ensure!(
@@ -142,6 +191,14 @@ impl Archive {
             self.location,
             if found.is_some() { "holds another archive than any" } else { "lacks the archive" }
         );
+        // A folder that this command has made was no mount point.
+        let was_there = |bare: &&String| self.made.as_deref() != Some(Path::new(bare));
+        if let Some(bare) = question.bare_folder.as_ref().filter(was_there).filter(|_| known.may_be_used) {
+            bail!(
+                "{bare} is empty, as it would be without its mount, and nothing has recorded where this cluster's backups \
+                 went before its upgrade. Is it mounted? If this is to be a new archive, give --new-archive once"
+            );
+        }
         Ok(())
     }
 
@@ -165,6 +222,19 @@ impl Archive {
         Ok(())
     }
 
+    /// Makes something new in the archive's folder, and undoes that unless the root is still there. A look beforehand would
+    /// not do, since the mount may go just after it. Whatever else is done under this path fails once the mount has gone.
+    pub(crate) async fn make_within_root<T: Send + 'static>(
+        &self,
+        path: PathBuf,
+        make: fn(&Path) -> io::Result<T>,
+        undo: fn(&Path) -> io::Result<()>,
+    ) -> Result<T> {
+        let (made, path) = tokio::task::spawn_blocking(move || (make(&path), path)).await?;
+        self.require_root().await.inspect_err(|_| _ = undo(&path))?;
+        Ok(made?)
+    }
+
     /// The root's recipients, unless the cluster has named others, or none.
     pub(crate) fn vouched_recipients(&self) -> Option<Recipients> {
         let Some(expected) = self.expected.get() else { return Some(Recipients::default()) };
@@ -183,5 +253,32 @@ mod from_version_7 {
             Err(failure) if failure.code() == Some(ErrorCode::NotFound) => Ok(KnownArchives::default()),
             known => known,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn no_kind_of_write_leaves_anything_beneath_a_mount_that_has_gone() {
+        let machine = tempfile::tempdir().unwrap();
+        let mount = machine.path().join("mount");
+        let archive = Archive::create(mount.to_str().unwrap()).unwrap();
+        let (question, known, recipients) = Default::default();
+        let (root, record) = archive.settle_root(&question, &known, &recipients).await.unwrap();
+        _ = archive.expected.set(Expected { root, record, is_vouched_for: true });
+        std::fs::rename(&mount, machine.path().join("share")).unwrap();
+        std::fs::create_dir(&mount).unwrap();
+
+        let outcomes = [
+            archive.put(ROOT, ".renewals", b"{}".to_vec()).await,
+            archive.append(ROOT, ".access", &Newest::default(), b"keys".to_vec()).await.map(drop),
+            archive.prepare("cases").await.map(drop),
+        ];
+        for outcome in outcomes {
+            assert!(format!("{:#}", outcome.unwrap_err()).contains("Is it mounted?"));
+        }
+        assert_eq!(std::fs::read_dir(&mount).unwrap().count(), 0);
     }
 }

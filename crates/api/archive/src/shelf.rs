@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -11,19 +12,21 @@ use tokio::task::spawn_blocking;
 use crate::manifest::MANIFEST;
 use crate::reader::Reader;
 use crate::series::{self, Newest, Overtaken, STUB, Shelf};
-use crate::store::{Archive, path, put_in_folder};
+use crate::store::{Archive, path};
 use crate::{folder, s3};
 
 struct Series<'a> {
     archive: &'a Archive,
     folder: &'a str,
     name: &'a str,
+    /// Whether record 0 stays where its stub would be.
+    keeps_first: bool,
 }
 
 impl Archive {
     /// The newest record of the series with this name, in a collection's folder or in the root.
     pub(crate) async fn newest(&self, folder: &str, name: &str) -> Result<Newest> {
-        let found = series::newest(&Series { archive: self, folder, name }).await;
+        let found = series::newest(&Series { archive: self, folder, name, keeps_first: false }).await;
         found.with_context(|| format!("can't read {}", path(folder, name)))
     }
 
@@ -35,8 +38,22 @@ impl Archive {
         base: &Newest,
         bytes: Vec<u8>,
     ) -> Result<Newest> {
-        self.require_root().await?;
-        series::append(&Series { archive: self, folder, name }, base, bytes.into()).await
+        series::append(&Series { archive: self, folder, name, keeps_first: false }, base, bytes.into()).await
+    }
+
+    /// Adds a collection's record, and leaves an earlier release's manifest in its place.
+    pub(crate) async fn append_beside_first(
+        &self,
+        folder: &str,
+        base: &Newest,
+        bytes: Vec<u8>,
+    ) -> Result<Newest> {
+        series::append(
+            &Series { archive: self, folder, name: MANIFEST, keeps_first: true },
+            base,
+            bytes.into(),
+        )
+        .await
     }
 }
 
@@ -45,20 +62,20 @@ impl Series<'_> {
         format!("{}{suffix}", self.name)
     }
 
-    /// Changes a file in a local folder, and says whether the archive is in one.
-    async fn change(&self, suffix: &str, change: fn(&std::path::Path) -> io::Result<()>) -> Result<bool> {
-        let Some(folder) = self.archive.folder_of(self.folder) else { return Ok(false) };
-        let file = folder.join(self.file(suffix));
-        spawn_blocking(move || change(&file).with_context(|| format!("can't write {}", file.display())))
-            .await??;
-        Ok(true)
+    /// The file's path, if the archive is in a local folder.
+    fn local(&self, suffix: &str) -> Option<PathBuf> {
+        Some(self.archive.folder_of(self.folder)?.join(self.file(suffix)))
     }
 
     /// Returns `false` if there is such a file already.
     async fn put_new(&self, name: &str, bytes: Bytes) -> Result<bool> {
         use object_store::Error::{AlreadyExists, Precondition};
         if let Some(folder) = self.archive.folder_of(self.folder) {
-            return match put_in_folder(folder.join(name), bytes.into(), folder::publish_new).await {
+            return match self
+                .archive
+                .put_in_folder(folder.join(name), bytes.into(), folder::publish_new)
+                .await
+            {
                 Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::AlreadyExists) => {
                     Ok(false)
                 }
@@ -95,10 +112,11 @@ impl Shelf for Series<'_> {
     }
 
     async fn mark(&self, suffix: &str) -> Result<()> {
-        match self.change(suffix, folder::mark).await? {
-            true => Ok(()),
-            false => self.archive.put(self.folder, &self.file(suffix), Bytes::new()).await,
-        }
+        let Some(file) = self.local(suffix) else {
+            return self.archive.put(self.folder, &self.file(suffix), Bytes::new()).await;
+        };
+        let marked = self.archive.make_within_root(file.clone(), folder::mark, folder::remove).await;
+        marked.with_context(|| format!("can't write {}", file.display()))
     }
 
     async fn create(&self, suffix: &str, bytes: Bytes) -> Result<()> {
@@ -112,6 +130,9 @@ impl Shelf for Series<'_> {
     }
 
     async fn put_stub(&self) -> Result<()> {
+        if self.keeps_first {
+            return Ok(());
+        }
         self.archive.put(self.folder, self.name, Bytes::from_static(STUB)).await
     }
 
@@ -124,9 +145,9 @@ impl Shelf for Series<'_> {
     }
 
     async fn delete(&self, suffix: &str) -> Result<()> {
-        match self.change(suffix, folder::remove).await? {
-            true => Ok(()),
-            false => self.archive.delete(self.folder, &self.file(suffix)).await,
+        match self.local(suffix) {
+            Some(file) => Ok(spawn_blocking(move || folder::remove(&file)).await??),
+            None => self.archive.delete(self.folder, &self.file(suffix)).await,
         }
     }
 }

@@ -50,6 +50,9 @@ pub struct Archive {
     /// The id that the command has found first, for a cluster that remembers none.
     pub(crate) first_id: Arc<OnceLock<String>>,
     pub(crate) is_called_new: bool,
+    /// The highest folder that [`Self::create`] has made.
+    pub(crate) made: Option<PathBuf>,
+    pub(crate) is_noted_as_read: Arc<OnceCell<()>>,
     /// How many files a check holds.
     pub(crate) files_at_once: usize,
     pub(crate) location: String,
@@ -85,6 +88,8 @@ impl Archive {
             expected,
             first_id,
             is_called_new: false,
+            made: None,
+            is_noted_as_read: Arc::default(),
             files_at_once: FILES_AT_ONCE,
             location: location.to_owned(),
             identities,
@@ -161,11 +166,12 @@ impl Archive {
 
     /// Like [`Self::open`], but creates the folder if it doesn't exist.
     pub fn create(location: &str) -> Result<Self> {
+        let mut made = None;
         if !location.starts_with("s3://") {
             ensure!(!location.contains("://"), "{location} is neither a folder nor s3://bucket/prefix");
-            folder::create(location.as_ref()).with_context(|| format!("can't make {location}"))?;
+            made = folder::create(location.as_ref()).with_context(|| format!("can't make {location}"))?;
         }
-        Self::open(location)
+        Ok(Self { made, ..Self::open(location)? })
     }
 
     /// Like [`Self::create`], for the only copy of a collection. It fails if that would go with a node's data.
@@ -243,8 +249,8 @@ impl Archive {
     pub(crate) async fn prepare(&self, collection: &str) -> Result<Option<File>> {
         ensure!(may_name_a_collection(collection), "{collection:?} is not the name of a collection");
         let Some(folder) = self.folder_of(collection) else { return Ok(None) };
-        self.require_root().await?;
-        folder::create(&folder).with_context(|| format!("can't make {}", folder.display()))?;
+        let made = self.make_within_root(folder.clone(), folder::create, |it| std::fs::remove_dir(it)).await;
+        made.with_context(|| format!("can't make {}", folder.display()))?;
         folder::lock(&folder)
     }
 
@@ -308,7 +314,7 @@ impl Archive {
     pub(crate) async fn put(&self, collection: &str, name: &str, bytes: impl Into<PutPayload>) -> Result<()> {
         let bytes: PutPayload = bytes.into();
         let put = match self.folder_of(collection).map(|folder| folder.join(name)) {
-            Some(file) => put_in_folder(file, bytes, folder::publish).await,
+            Some(file) => self.put_in_folder(file, bytes, folder::publish).await,
             None => self
                 .uploads
                 .put(self.store().await?, &path(collection, name), bytes)
@@ -316,6 +322,19 @@ impl Archive {
                 .map_err(Into::into),
         };
         put.with_context(|| format!("can't write {collection}/{name}"))
+    }
+
+    /// Publishing is a step of its own, so that a put which is given up during a slow write leaves no file.
+    pub(crate) async fn put_in_folder(
+        &self,
+        file: PathBuf,
+        bytes: PutPayload,
+        publish: fn(tempfile::TempPath, &std::path::Path) -> std::io::Result<()>,
+    ) -> Result<()> {
+        // A draft deletes itself.
+        let draft = self.make_within_root(file.clone(), folder::draft, |_| Ok(())).await?;
+        let draft = tokio::task::spawn_blocking(move || folder::fill(draft, bytes.as_ref())).await??;
+        Ok(tokio::task::spawn_blocking(move || publish(draft, &file)).await??)
     }
 
     /// Stores a file with documents, so that it can't appear after another backup has cleared the folder. In a local
@@ -403,17 +422,6 @@ pub fn normalized(location: &str) -> String {
 /// Whether an operation has failed because the archive's store did.
 pub fn is_of_store(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| cause.is::<object_store::Error>())
-}
-
-/// This takes two steps, so that a put which is given up during a slow write leaves no file.
-pub(crate) async fn put_in_folder(
-    file: PathBuf,
-    bytes: PutPayload,
-    publish: fn(tempfile::TempPath, &std::path::Path) -> std::io::Result<()>,
-) -> Result<()> {
-    let write = move || folder::draft(&file, bytes.as_ref()).map(|draft| (draft, file));
-    let (draft, file) = tokio::task::spawn_blocking(write).await??;
-    Ok(tokio::task::spawn_blocking(move || publish(draft, &file)).await??)
 }
 
 /// The folders that may be a collection's.

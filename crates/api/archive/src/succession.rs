@@ -19,7 +19,20 @@ impl Reader {
     /// Adds a record with the same backup and this standing. It fails with `Overtaken` unless the reader's is still the newest.
     pub(crate) async fn succeed(&self, standing: Standing) -> Result<Self> {
         let (manifest, name) = (Record::decode(&self.record)?.manifest, &self.seal().collection);
-        let record = Record::new(manifest, standing.clone()).append(&self.archive, name, &self.record).await;
+        let record = Record::new(manifest, standing.clone());
+        let record = match self.earlier_file_for(&standing).await? {
+            None => record.append(&self.archive, name, &self.record).await,
+            // The folder is a closed collection's only copy, which the release that closed it must restore after a way back.
+            Some(file) => {
+                let (record, ending) =
+                    (serde_json::to_vec_pretty(&record)?, serde_json::to_vec(&standing.ending)?);
+                let added = self.archive.append_beside_first(name, &self.record, record).await;
+                if added.is_ok() {
+                    self.archive.put(name, &file, ending).await?;
+                }
+                added
+            }
+        };
         Ok(self.clone().with_record(record.with_context(|| self.record_path())?, standing))
     }
 

@@ -44,6 +44,7 @@ impl Taking<'_> {
         let (name, keys) = (&reader.seal().collection, self.keys().await?);
         reader.require_files().await?;
         let mut begun = begin.await?;
+        reader.archive.note_reading(nodes).await?;
         self.take_holds(begun.follows.is_some()).await?;
         if self.stays_closed {
             return self.close(&begun).await.map(|()| Filled::default());

@@ -302,6 +302,8 @@ pub struct Follower {
     pub is_closed: bool,
     /// Its last write. A renewal may be lost, so only this shows whether a backup is older.
     pub last_write: Snapshot,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub neighbours: Vec<(usize, Snapshot)>,
 }
 
 impl Follower {
@@ -311,7 +313,9 @@ impl Follower {
             let closure = it.closure.as_ref().filter(|closure| closure.elsewhere.is_none());
             self.is_closed && closure.is_some_and(|closure| closure.through == self.through)
         };
-        self.has_backup(seal) && ending.map_or(!self.is_closed, has_ending)
+        // A renewal that has other neighbours is taken like a new backup.
+        let has_neighbours = self.neighbours == seal.neighbours || seal.through <= self.through;
+        self.has_backup(seal) && ending.map_or(!self.is_closed && has_neighbours, has_ending)
     }
 
     pub(crate) fn has_backup(&self, seal: &Seal) -> bool {

@@ -125,15 +125,20 @@ pub(crate) fn check_content(
     search: &Search,
     rule: TokenRule,
 ) -> Result<()> {
-    let check = |wants_anchors| {
+    let check = |highlighter: Highlighter| {
         let marks = match saved.highlights.is_some() || saved.excerpt.is_some() {
-            true => Highlighter::new(search, rule, wants_anchors).marks(&document.text, &|| false)?,
+            true => highlighter.marks(&document.text, &|| false)?,
             false => Marks::default(),
         };
         check_marked_content(saved, document, search, marks)
     };
     // Up to 0.8.0 an excerpt was chosen by its highlights alone.
-    check(saved.excerpt.is_some()).or_else(|error| check(false).map_err(|_| error))
+    let as_earlier = || {
+        check(Highlighter::without_exclusions(search, rule))
+            .or_else(|_| check(Highlighter::new(search, rule, false)))
+    };
+    check(Highlighter::new(search, rule, saved.excerpt.is_some()))
+        .or_else(|error| as_earlier().map_err(|_| error))
 }
 
 fn check_marked_content(saved: &HitBody, document: &Document, search: &Search, marks: Marks) -> Result<()> {

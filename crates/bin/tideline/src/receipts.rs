@@ -21,6 +21,8 @@ const RERUN_TIMEOUT: Duration = Duration::from_secs(600);
 pub const ENCRYPTED: &str = ".age";
 /// The extension that is added to an export's name for its signed list.
 pub const SIGNED_LIST: &str = "signed.jsonl";
+/// The ending of the file that names the kinds of a table's columns, if their cells would mislead `import`.
+pub const KINDS: &str = "kinds.json";
 
 pub async fn rerun(nodes: &Failover, receipt: &Receipt) -> Result<RerunResponse> {
     let send = |node: Client| async move {

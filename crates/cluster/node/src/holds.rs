@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tideline_model::scope_chain::ScopeId;
 use tideline_model::{
-    Dated, DocId, Error, ErrorCode, Facet, Filter, Like, Ranking, Result, Scope, Search, Snapshot, Value,
+    Dated, DocId, Error, ErrorCode, Facet, Filter, Like, Ranking, Result, Scope, Search, Value,
 };
 use tideline_replication::Checked;
 use tideline_search::Options;
@@ -20,14 +20,6 @@ const MAX_SCOPE_BYTES: usize = 1024;
 /// How many spellings of a scope are compared with a hold's.
 const SPELLINGS: u32 = 100;
 const SPELLING_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The log knows only the last placing of any label. Where that may be another's, this gives none: to refuse a hold that is
-/// wanted is worse than to let a second copy of its placing revive it.
-fn last_placing_of_released(collection: &Collection, label: &str) -> Option<Snapshot> {
-    let Collection { holds, earlier_holds, kept_at, .. } = collection;
-    let is_only_released = earlier_holds.iter().filter(|&it| !holds.contains_key(it)).eq([label]);
-    kept_at.filter(|&at| is_only_released && holds.values().all(|&placed_at| placed_at != at))
-}
 
 impl Node {
     /// Places a hold on the whole collection.
@@ -45,7 +37,8 @@ impl Node {
         let name @ Dated(_, sent) = collection.into();
         let found = any_addressee(&*self.log.read_index().await?, name)?.clone();
         found.require_own()?;
-        sent.require_current(last_placing_of_released(&found, &label), false, "the release of this hold")?;
+        // A request from before the placing that was released may be a copy of that. A later one is wanted.
+        sent.require_current(found.released_placing(&label), false, "the release of this hold")?;
         let command = match found.schema.validate_scope(scope)? {
             Some(scope) if scope.value.bytes() > MAX_SCOPE_BYTES => {
                 return Err(Error::invalid(format!(

@@ -154,6 +154,17 @@ impl ClusterState {
         self.archives.iter().filter(move |it| it.location == location)
     }
 
+    pub fn knows_no_archive(&self) -> bool {
+        self.archives.is_empty()
+    }
+
+    /// Whether it may have been backed up before version 8, when nothing recorded where.
+    pub fn has_unknown_archives(&self) -> bool {
+        let is_early = |number| self.api_keys.upgraded_at.is_none_or(|it| number < it);
+        self.has_served_before_version_8()
+            && self.all_collections().any(|it| it.sealed.first().is_some_and(|seal| is_early(seal.number)))
+    }
+
     /// The position that the command at this index of Raft's log gets, if it is the next to be applied.
     pub fn position_of(&self, index: u64) -> Snapshot {
         Snapshot(index + self.skipped)

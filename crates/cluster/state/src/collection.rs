@@ -184,17 +184,18 @@ pub struct Ancestor {
     pub(crate) keys_end_at_tick: u64,
 }
 
-/// The positions of a collection's [`crate::TakeBack`]s.
+/// The positions of a collection's [`crate::TakeBack`]s, and of the placings that releases have taken back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct TakeBacks {
     pub scope_purges: Arc<BTreeMap<Value, Snapshot>>,
     pub last_scope_purge: Snapshot,
     pub last_affirmation: Snapshot,
+    pub released_holds: Arc<BTreeMap<String, Snapshot>>,
 }
 
 impl TakeBacks {
     pub(crate) fn are_none(&self) -> bool {
-        self.last_scope_purge.max(self.last_affirmation) == Snapshot(0)
+        self.last_scope_purge.max(self.last_affirmation) == Snapshot(0) && self.released_holds.is_empty()
     }
 }
 

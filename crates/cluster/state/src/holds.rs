@@ -29,6 +29,11 @@ impl Collection {
         whole.map_or(Ok(()), |label| Err(self.held_by(label)))
     }
 
+    /// The last placing of a hold that is gone, if it was released under version 8 or later.
+    pub fn released_placing(&self, label: &str) -> Option<Snapshot> {
+        self.take_backs.released_holds.get(label).copied().filter(|_| !self.holds.contains_key(label))
+    }
+
     /// The log doesn't know the documents' scopes. So a purge's sender checks them against the holds, and says at
     /// which position it did.
     pub(crate) fn allows_purge(&self, checked_at: Option<Snapshot>) -> Result<(), Refusal> {
@@ -200,7 +205,11 @@ impl ClusterState {
             return Ok(self.position);
         }
         self.remember_hold(id, label);
+        let has_version_8 = self.version >= Version::V8;
         let collection = self.collection_mut(id);
+        if has_version_8 {
+            Arc::make_mut(&mut collection.take_backs.released_holds).insert(label.to_owned(), placed_at);
+        }
         Arc::make_mut(&mut collection.holds).remove(label);
         Arc::make_mut(&mut collection.hold_scopes).remove(label);
         collection.note_change_of_holds(at);

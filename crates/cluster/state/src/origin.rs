@@ -37,6 +37,10 @@ pub struct Origin {
     /// From this position up to `through`, its cluster dropped, restored, closed and opened nothing. This needs version 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub names_changed_at: Option<Snapshot>,
+    /// The collections before and after it in the order of names, of those that were not closed. For each it has how many bytes the
+    /// names begin with alike, and the position that created it. It has no names, since a backup may be handed over. This needs version 8.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub neighbours: Vec<(usize, Snapshot)>,
     /// That of the model which its vectors came from. This needs version 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub model_sketch: Option<crate::ModelSketch>,

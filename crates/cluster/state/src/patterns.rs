@@ -3,11 +3,17 @@
 //! A search at an old snapshot must not take today's collections for those of then. A second site answers at its first site's
 //! numbers, and never hears of a collection that came and went between two backups. So from version 8 on, each seal says when
 //! its cluster's collections last changed.
+//!
+//! Nor does a second site hear of a collection before that arrives. So each seal also points to the collections beside its own in
+//! the order of names. Those that a pattern stands for are consecutive, so if any is missing, one of the others points to a gap.
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use tideline_model::{Snapshot, Version};
 
 use crate::closing::starting_with;
-use crate::{ClusterState, Collection, Origin};
+use crate::{ClusterState, Collection, Origin, Stage};
 
 /// A name that has had a collection, and has none now.
 pub struct Gone<'a> {
@@ -46,6 +52,27 @@ impl ClusterState {
         let arrival = |origin: &Origin| collection.made_at().max(Snapshot(origin.through.0 + 1));
         let foreign = collection.origin.as_deref().filter(|it| !self.has_made(it));
         foreign.map(arrival).map(|it| it.min(self.position))
+    }
+
+    /// See [`Origin::neighbours`].
+    pub(crate) fn neighbours_of(&self, name: &str) -> Vec<(usize, Snapshot)> {
+        let unless_closed = |(_, id)| self.collections.get(id);
+        let before = self.names.range::<str, _>((Unbounded, Excluded(name))).rev().find_map(unless_closed);
+        let after = self.names.range::<str, _>((Excluded(name), Unbounded)).find_map(unless_closed);
+        let alike = |other: &str| name.bytes().zip(other.bytes()).take_while(|(a, b)| a == b).count();
+        let both = before.into_iter().chain(after).filter(|_| self.version >= Version::V8);
+        both.map(|it| (alike(&it.name), it.created())).collect()
+    }
+
+    /// Whether the first site of one of these followers has a collection whose name begins so, and which has not arrived.
+    pub fn awaits_collection(&self, beginning: &str, found: &[&std::sync::Arc<Collection>]) -> bool {
+        let followers = found.iter().filter(|it| it.life.follows.is_some() && it.life.stage == Stage::Open);
+        let neighbours = followers.filter_map(|it| it.origin.as_ref()).flat_map(|it| &it.neighbours);
+        let mut awaited = BTreeSet::from_iter(neighbours.filter(|it| it.0 >= beginning.len()).map(|it| it.1));
+        if !awaited.is_empty() {
+            self.collections_beginning(beginning).for_each(|it| _ = awaited.remove(&it.created()));
+        }
+        !awaited.is_empty()
     }
 
     /// Records that a collection has been dropped, restored, closed or opened.

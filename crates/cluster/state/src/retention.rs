@@ -137,6 +137,7 @@ impl ClusterState {
             is_automatic: collection.is_automatic,
             added_at: added_at.map(|(name, &at)| (name.clone(), at)).collect(),
             names_changed_at: self.names_changed_at,
+            neighbours: self.neighbours_of(&collection.name),
             model_sketch: collection.known_model().cloned(),
         }
     }

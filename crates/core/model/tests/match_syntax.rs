@@ -119,7 +119,7 @@ fn dtsearch_is_translated() {
         ),
         ("see \"ABC/123\" there", r#""see abc 123 there""#),
         ("form w2 or n95 mask order", r#""form w2" OR "n95 mask order""#),
-        ("price w5 fixing", r#""price w5 fixing""#),
+        ("\"price w5 fixing\"", r#""price w5 fixing""#),
         ("(subject CONTAINS (a b or c)) and d", r#"subject:("a b" OR c) AND d"#),
     ];
     require_readings(Syntax::DtSearch, &examples);
@@ -156,6 +156,32 @@ fn what_dtsearch_has_and_we_lack_is_refused() {
         ("bid not rig", 5, "and not"),
     ];
     require_refusals(Syntax::DtSearch, &examples);
+}
+
+#[test]
+fn a_distance_in_any_other_spelling_is_no_silent_phrase() {
+    for name in ["w", "W", "pre", "near", "within", "Within", "w/in", "wi", "adj", "n", "p", "around"] {
+        for distance in
+            ["5", " 5", "/ 5", " /5", " / 5", "-5", ".5", "\\5", "//5", " five", " 5 words of", "５"]
+        {
+            for far_side in ["fixing", "\"was fixed\"", "(fix or rig)"] {
+                let source = format!("price {name}{distance} {far_side}");
+                assert!(Match::parse_as(&source, Syntax::DtSearch).is_err(), "{source}");
+            }
+        }
+    }
+    let phrases = [
+        "paid within 30 days of it",
+        "form w2",
+        "w2 wages",
+        "George W Bush",
+        "\"form w2 wages\"",
+        "near 5 banks",
+    ];
+    for phrase in phrases {
+        assert!(matches!(Match::parse_as(phrase, Syntax::DtSearch), Ok(Match::Phrase(_))), "{phrase}");
+    }
+    require_readings(Syntax::RecordedDtSearch, &[("price within 5 fixing", r#""price within 5 fixing""#)]);
 }
 
 #[test]

@@ -175,6 +175,7 @@ fn first_origin() -> Origin {
         vague_through: None,
         added_at: Default::default(),
         names_changed_at: None,
+        neighbours: Vec::new(),
         model_sketch: None,
         is_automatic: false,
     }

@@ -145,6 +145,8 @@ pub struct Source {
     /// A .npy file with one row for each record.
     pub vectors: Option<PathBuf>,
     pub provenance: Provenance,
+    /// The kinds that an export has named beside its table, since the cells would mislead.
+    pub kinds: BTreeMap<String, tideline_model::AttributeKind>,
     /// How it spells each attribute. [`profile`] fills this in, and the next fields too.
     spellings: BTreeMap<String, Spelling>,
     /// Whether at least half of its texts look like the paths of files.
@@ -169,6 +171,7 @@ impl Source {
             provenance: Provenance::Unknown,
             spellings: BTreeMap::new(),
             has_mostly_paths: false,
+            kinds: BTreeMap::new(),
         };
         Ok(files.into_iter().map(source).collect())
     }

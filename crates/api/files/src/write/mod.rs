@@ -5,6 +5,7 @@ mod parquet;
 mod parquet_vectors;
 mod read_back;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -18,7 +19,7 @@ use tideline_api::{Attribute, HitBody, Vector};
 use tideline_model::AttributeKind;
 
 use crate::Format;
-use crate::load_file::{TEXT_PATH, join_list};
+use crate::load_file::{LIST_SEPARATOR, TEXT_PATH, join_list};
 
 const FIXED_COLUMNS: [&str; 4] = ["rank", "id", "score", "text"];
 const VECTOR_COLUMNS: [&str; 2] = ["vector", "passages"];
@@ -41,6 +42,7 @@ pub struct Writer {
     table: Table,
     columns: Columns,
     rows: u64,
+    like_lists: BTreeMap<String, AttributeKind>,
 }
 
 enum Table {
@@ -88,7 +90,7 @@ impl Writer {
             Format::Jsonl => Table::Jsonl(BufWriter::new(file)),
             Format::Parquet => Table::Parquet(Box::new(parquet::Table::new(file, &columns)?)),
         };
-        Ok(Self { table, columns, rows: 0 })
+        Ok(Self { table, columns, rows: 0, like_lists: BTreeMap::new() })
     }
 
     pub fn append(&mut self, hits: &[HitBody]) -> Result<()> {
@@ -105,7 +107,24 @@ impl Writer {
             })?,
         }
         self.rows += hits.len() as u64;
+        if matches!(self.table, Table::Csv(_) | Table::Dat(_)) {
+            let is_like_list = |hit: &HitBody, name| {
+                let value = hit.attributes.as_ref().and_then(|all| all.get(name));
+                matches!(value, Some(Attribute::Keyword(word)) if word.contains(LIST_SEPARATOR))
+            };
+            let found = self
+                .columns
+                .attributes
+                .iter()
+                .filter(|(name, _)| hits.iter().any(|hit| is_like_list(hit, name)));
+            self.like_lists.extend(found.cloned());
+        }
         Ok(())
+    }
+
+    /// The attributes that are no lists, although a cell of theirs has the same bytes as one of a list.
+    pub fn like_lists(&self) -> &BTreeMap<String, AttributeKind> {
+        &self.like_lists
     }
 
     /// Returns once all of it is on the disk.

@@ -106,7 +106,7 @@ pub async fn renew_seals(
         })?;
         let seal = Seal {
             files: Some(files.parse::<Digest>().ok()?.to_string()),
-            ..super::passes::seal_in(pass.as_ref(), &cluster_state, collection).1
+            ..super::passes::seal_in(pass.as_ref(), &cluster_state, collection, &caller).1
         };
         let seal = if pass.is_some() { seal } else { super::passes::from_version_7::readable(seal) };
         let is_same = through <= seal.through && seal.gist().to_string() == gist;

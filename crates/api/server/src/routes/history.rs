@@ -37,6 +37,7 @@ pub struct SealParameters {
     responses((status = 200, body = Seal)))]
 pub async fn seal(
     State(app): Shared,
+    Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     QueryString(SealParameters { closing }): QueryString<SealParameters>,
     headers: HeaderMap,
@@ -45,7 +46,7 @@ pub async fn seal(
     let collection = cluster_state.collection(&name)?;
     if closing == Some(true) { collection.require_history() } else { collection.require_whole() }?;
     let pass = app.passes.of(&headers, &cluster_state);
-    let (collection, mut seal) = super::passes::seal_in(pass.as_ref(), &cluster_state, collection);
+    let (collection, mut seal) = super::passes::seal_in(pass.as_ref(), &cluster_state, collection, &caller);
     app.node.note_seal(collection).await;
     seal = super::passes::from_version_7::for_backup(seal, &headers);
     // Earlier releases refuse a seal with a field that they don't know.

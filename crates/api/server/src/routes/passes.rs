@@ -14,6 +14,7 @@ use tideline_model::Digest;
 use tideline_state::{ClusterState, Collection};
 
 use super::seals::seal_of;
+use crate::auth::Caller;
 
 /// Each keeps an old cluster state in memory.
 const MOST_PASSES: usize = 2;
@@ -47,6 +48,7 @@ pub(super) fn seal_in<'a>(
     pass: Option<&'a Pass>,
     now: &ClusterState,
     collection: &'a Collection,
+    caller: &Caller,
 ) -> (&'a Collection, Seal) {
     let newest = seal_of(now, collection);
     let earlier = pass.and_then(|Pass { cluster_state, began_at, .. }| {
@@ -60,7 +62,11 @@ pub(super) fn seal_in<'a>(
                 == (&newest.settings, &newest.signers, &then.holds);
         has_only_been_written.then_some((&**then, seal))
     });
-    earlier.unwrap_or((collection, newest))
+    let (collection, mut seal) = earlier.unwrap_or((collection, newest));
+    if !caller.has_grant(|grant| grant.collections.is_none()) {
+        seal.neighbours.clear();
+    }
+    (collection, seal)
 }
 
 /// A timer may go on running the `backup` of 0.9.0 after the nodes' upgrade. That refuses a field which it doesn't know.
@@ -68,7 +74,7 @@ pub(super) mod from_version_7 {
     use super::{HeaderMap, Seal};
 
     pub fn readable(seal: Seal) -> Seal {
-        Seal { added_at: Default::default(), names_changed_at: None, ..seal }
+        Seal { added_at: Default::default(), names_changed_at: None, neighbours: Vec::new(), ..seal }
     }
 
     /// Later releases state a second preference.

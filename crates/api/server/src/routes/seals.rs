@@ -26,6 +26,7 @@ pub fn seal_of(cluster_state: &ClusterState, collection: &Collection) -> Seal {
         is_automatic,
         added_at,
         names_changed_at,
+        neighbours,
         model_sketch,
     } = cluster_state.origin_for(collection);
     let shards = Some(collection.shard_count());
@@ -43,6 +44,7 @@ pub fn seal_of(cluster_state: &ClusterState, collection: &Collection) -> Seal {
         automatic: is_automatic,
         added_at,
         names_changed_at,
+        neighbours,
         model_sketch: model_sketch.map(|it| it.bits().to_vec()).unwrap_or_default(),
         chain: chain.to_string(),
         holds: holds.into_iter().collect(),
@@ -109,7 +111,8 @@ pub fn unseal(
         None => origin.is_automatic && shards.is_none() && cluster_state.version() >= Version::V7,
     };
     if cluster_state.version() < Version::V8 {
-        (origin.added_at, origin.names_changed_at, origin.model_sketch) = Default::default();
+        (origin.added_at, origin.names_changed_at, origin.neighbours, origin.model_sketch) =
+            Default::default();
     }
     let shards = shards.or(seal.version.and(seal.settings.shards).filter(|_| existing.is_none()));
     let spec =
@@ -151,6 +154,7 @@ fn origin_of(seal: &Seal) -> Result<Origin> {
         is_automatic: seal.automatic,
         added_at: seal.added_at.clone(),
         names_changed_at: seal.names_changed_at,
+        neighbours: seal.neighbours.iter().take(2).copied().collect(),
         model_sketch: ModelSketch::from_bits(&seal.model_sketch),
     })
 }

@@ -181,6 +181,7 @@ fn followers_of(cluster_state: &ClusterState, archive: &str) -> Followers {
             through: collection.known_through(),
             is_closed: collection.life.stage == Stage::Closed,
             last_write: collection.last_write,
+            neighbours: origin.neighbours.clone(),
         };
         followers.insert(collection.name.to_string(), follower);
     }

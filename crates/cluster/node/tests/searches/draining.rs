@@ -42,6 +42,7 @@ async fn a_drain_delays_a_new_collection_but_costs_it_no_replica() {
             vague_through: None,
             added_at: Default::default(),
             names_changed_at: None,
+            neighbours: Vec::new(),
             model_sketch: None,
             is_automatic: false,
         },

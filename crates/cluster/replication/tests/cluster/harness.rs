@@ -366,6 +366,7 @@ impl Cluster {
             vague_through: None,
             added_at: Default::default(),
             names_changed_at: None,
+            neighbours: Vec::new(),
             model_sketch: None,
             is_automatic: false,
         };

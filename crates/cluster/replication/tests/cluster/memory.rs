@@ -175,6 +175,7 @@ async fn a_restored_patch_waits_for_the_memory_to_copy_it_for_the_shards() {
         vague_through: None,
         added_at: Default::default(),
         names_changed_at: None,
+        neighbours: Vec::new(),
         model_sketch: None,
         is_automatic: false,
     };

@@ -46,6 +46,7 @@ fn origin() -> Origin {
         vague_through: None,
         added_at: Default::default(),
         names_changed_at: None,
+        neighbours: Vec::new(),
         model_sketch: None,
         is_automatic: false,
     }

@@ -27,6 +27,18 @@ const FOREIGN_PROXIMITY: [&str; 5] = ["w", "pre", "near", "within", "adj"];
 const SHORT_PROXIMITY: [&str; 2] = ["p", "n"];
 /// Other tools' connectors, which may be followed by a number. The first three are no English words.
 const CONNECTORS: [&str; 9] = ["adj", "onear", "xor", "wi", "near", "within", "pre", "same", "except"];
+/// Further names that are taken for connectors before a distance.
+const LOOSE_PROXIMITY: [&str; 5] = ["wi", "onear", "around", "notw", "prox"];
+/// How many words after a connector's name are looked at.
+const LOOSE_WORDS: usize = 4;
+const NUMBERS: [&str; 15] = [
+    "one", "two", "three", "four", "five", "six", "seven", "eight", "nine", "ten", "fifteen", "twenty",
+    "thirty", "fifty", "hundred",
+];
+const UNITS: [&str; 15] = [
+    "second", "minute", "hour", "day", "business", "calendar", "working", "week", "month", "year", "mile",
+    "feet", "meter", "km", "percent",
+];
 
 impl Parser<'_> {
     pub(super) fn dtsearch_and(&mut self) -> Parsed {
@@ -66,6 +78,12 @@ impl Parser<'_> {
                 Symbol::Word(word) if !self.is_recorded && looks_like_connector(word, is_inside) => {
                     Err(no_counterpart(word))
                 }
+                Symbol::Word(word)
+                    if !self.is_recorded && self.is_at_loose_proximity(word, patterns.last()) =>
+                {
+                    let why = "this may be meant as a distance. Write it as w/5 or pre/5, or put the words in quotes";
+                    Err(SyntaxError::at(0, why))
+                }
                 Symbol::Word(word) => bare(word),
                 Symbol::Quoted(inside) => quoted(inside),
                 _ => return phrase(&patterns).map_err(|error| error.shifted(start)),
@@ -74,6 +92,43 @@ impl Parser<'_> {
             patterns.extend(found.map_err(|error| error.shifted(text_start))?);
         }
     }
+
+    /// Whether a connector and a distance begin at this word, with any marks or blanks between them, and have words on both sides.
+    /// In `within 30 days` the number has a unit, and so is no distance. Nor is that of `form w2`.
+    fn is_at_loose_proximity(&self, word: &str, before: Option<&Pattern>) -> bool {
+        let follows_words = before.is_some_and(|it| !matches!(it, Pattern::Term(term) if term == "form"));
+        let pieces = if follows_words { pieces_of(word) } else { Vec::new() };
+        let Some((name, rest)) = pieces.split_first() else { return false };
+        if !is_connector_name(name) {
+            return false;
+        }
+        let mut rest = rest.to_vec();
+        for ahead in 1..=LOOSE_WORDS {
+            match self.peek(ahead) {
+                Symbol::Word(word) => rest.extend(pieces_of(word)),
+                // Any other piece will do for the far side.
+                Symbol::Quoted(_) | Symbol::Open => rest.push(String::new()),
+                _ => break,
+            }
+        }
+        let is_distance = |it: &String| it.starts_with(analyzer::is_digit) || NUMBERS.contains(&&**it);
+        let is_unit = |it: &String| UNITS.contains(&it.strip_suffix('s').unwrap_or(it));
+        // `w/in 5`, `w in 5` and `with in 5`.
+        let rest = if rest.first().is_some_and(|it| it == "in") { &rest[1..] } else { &rest[..] };
+        matches!(rest, [distance, next, ..] if is_distance(distance) && !is_unit(next))
+    }
+}
+
+fn is_connector_name(name: &str) -> bool {
+    [&FOREIGN_PROXIMITY[..], &SHORT_PROXIMITY, &LOOSE_PROXIMITY].concat().contains(&name)
+}
+
+/// Its runs of letters and its runs of digits, in lower case.
+fn pieces_of(word: &str) -> Vec<String> {
+    let characters = Vec::from_iter(analyzer::fold_case(word).chars());
+    let runs = characters
+        .chunk_by(|&a, &b| (is_letter(a), analyzer::is_digit(a)) == (is_letter(b), analyzer::is_digit(b)));
+    runs.filter(|run| is_letter(run[0]) || analyzer::is_digit(run[0])).map(String::from_iter).collect()
 }
 
 fn bare(word: &str) -> Result<Vec<Pattern>, SyntaxError> {

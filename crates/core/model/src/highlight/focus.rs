@@ -1,4 +1,4 @@
-//! Finds the passage that made a text match a `W/n` or `PRE/n`, for its excerpt, in the same pass as the highlights.
+//! Finds the passage that made a text match a `W/n`, `PRE/n` or `NOT W/n`, for its excerpt, in the same pass as the highlights.
 //!
 //! A proximity is read as chains of phrases, one for each order of its sides. Between two phrases of a chain is a
 //! *gap*, which remembers where the chain's beginning has lately ended. `docs/reference/api.md` has the rule for users,
@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use super::exclusion::Exclusion;
 use super::{Phrase, mark};
 use crate::Match;
 use crate::excerpt::{ALWAYS_SHOWN_BYTES, EXCERPT_BYTES, REACH_BYTES, best_anchor};
@@ -17,10 +18,27 @@ use crate::excerpt::{ALWAYS_SHOWN_BYTES, EXCERPT_BYTES, REACH_BYTES, best_anchor
 pub(super) struct Link {
     before: Option<usize>,
     after: Option<usize>,
+    role: Role,
+}
+
+/// What an occurrence of a whole chain is.
+#[derive(Clone, Copy)]
+pub(super) enum Role {
+    Passage,
+    /// The left side of the exclusion at this place.
+    Wanted(usize),
+    /// Its right side, which is neither highlighted nor shown.
+    Other(usize),
 }
 
 impl Link {
-    pub const WHOLE: Self = Self { before: None, after: None };
+    pub fn whole(role: Role) -> Self {
+        Self { before: None, after: None, role }
+    }
+
+    pub fn only_rules_out(&self) -> bool {
+        matches!(self.role, Role::Other(_))
+    }
 }
 
 struct Gap {
@@ -35,16 +53,19 @@ pub(super) struct Proximities {
     gaps: Vec<Gap>,
     /// How many ends the gaps may remember together.
     most_ends: usize,
+    pub exclusions: Vec<Exclusion>,
 }
 
 impl Proximities {
     pub fn is_empty(&self) -> bool {
-        self.gaps.is_empty()
+        self.gaps.is_empty() && self.exclusions.is_empty()
     }
 
-    /// The most memory that following them through one text takes.
+    /// The most memory that following them through one text takes, besides [`Focus::grown_bytes`].
     pub fn bytes(&self) -> usize {
-        self.gaps.len() * size_of::<VecDeque<End>>() + 4 * self.most_ends * size_of::<End>()
+        self.gaps.len() * size_of::<VecDeque<End>>()
+            + 4 * self.most_ends * size_of::<End>()
+            + size_of_val(&self.exclusions[..])
     }
 
     /// Links the side's phrases, which are the first of `phrases`, and returns how many those are.
@@ -80,11 +101,17 @@ impl Proximities {
     }
 }
 
-/// The position of the token at which the beginning of a chain ends, and the byte at which it starts.
+/// The position of the token at which the beginning of a chain ends, and where it starts.
 #[derive(Clone, Copy)]
 struct End {
     position: usize,
-    start: usize,
+    start: Start,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Start {
+    byte: usize,
+    position: usize,
 }
 
 /// Follows one text's body until it is settled which place its excerpt shows.
@@ -92,6 +119,9 @@ pub(super) struct Focus<'a> {
     gaps: &'a [Gap],
     /// For each gap, its latest ends, newest first.
     ends: Vec<VecDeque<End>>,
+    exclusions: Vec<Exclusion>,
+    /// How many occurrences the exclusions and their gaps may have kept.
+    kept: usize,
     body: usize,
     /// The words and phrases that are asked for by themselves.
     alone: Vec<Range<usize>>,
@@ -103,12 +133,21 @@ pub(super) struct Focus<'a> {
 impl<'a> Focus<'a> {
     pub fn new(proximities: &'a Proximities, body: usize) -> Self {
         let (gaps, ends) = (&proximities.gaps, vec![VecDeque::new(); proximities.gaps.len()]);
-        Self { gaps, ends, body, alone: Vec::new(), passage: None, limit: usize::MAX }
+        Self {
+            gaps,
+            ends,
+            exclusions: proximities.exclusions.clone(),
+            kept: 0,
+            body,
+            alone: Vec::new(),
+            passage: None,
+            limit: usize::MAX,
+        }
     }
 
     /// Notes an occurrence of the phrase, whose last token has this `position`.
     pub fn note(&mut self, phrase: &Phrase, position: usize, bytes: Range<usize>) {
-        if bytes.start < self.body || bytes.end > self.limit {
+        if bytes.start < self.body && !phrase.only_rules_out() || bytes.end > self.limit {
             return;
         }
         if phrase.links.is_empty() {
@@ -117,17 +156,45 @@ impl<'a> Focus<'a> {
         }
         let first = position + 1 - phrase.words.len();
         for link in &phrase.links {
-            let start = link.before.map_or(Some(bytes.start), |gap| self.start_before(gap, first));
-            match (start, link.after) {
-                (Some(start), Some(gap)) => self.remember(gap, End { position, start }),
-                (Some(start), None) => self.offer(start..bytes.end),
-                (None, _) => {}
+            let start = match link.before {
+                None => Some(Start { byte: bytes.start, position: first }),
+                Some(gap) if link.only_rules_out() => self.earliest_start_before(gap, first),
+                Some(gap) => self.start_before(gap, first),
+            };
+            let Some(start) = start else { continue };
+            self.kept += usize::from(!matches!(link.role, Role::Passage));
+            let (span, bytes) = ((start.position, position), start.byte..bytes.end);
+            match (link.after, link.role) {
+                (Some(gap), Role::Other(_)) => self.ends[gap].push_front(End { position, start }),
+                (Some(gap), _) => self.remember(gap, End { position, start }),
+                (None, Role::Passage) => self.offer(bytes),
+                (None, Role::Wanted(place)) => self.exclusions[place].note_wanted(span, bytes),
+                (None, Role::Other(place)) => self.exclusions[place].note_other(span),
             }
         }
     }
 
+    /// Notes that all phrases before this position have been noted, and that they end by this byte.
+    pub fn pass(&mut self, position: usize, byte: usize) {
+        if byte <= self.limit {
+            let sure = self.exclusions.iter_mut().filter_map(|it| it.take_sure(position));
+            sure.min_by_key(|it| it.end).into_iter().for_each(|passage| self.offer(passage));
+        }
+    }
+
+    pub fn grown_bytes(&self) -> usize {
+        2 * self.kept * size_of::<[usize; 4]>()
+    }
+
+    /// Like [`Self::start_before`], for a chain that rules out the more the longer it is.
+    fn earliest_start_before(&self, gap: usize, first: usize) -> Option<Start> {
+        let ends = &self.ends[gap];
+        let in_reach = ends.partition_point(|end| end.position + self.gaps[gap].distance >= first);
+        ends.get(in_reach.checked_sub(1)?).filter(|end| end.position < first).map(|end| end.start)
+    }
+
     /// Where a chain starts that can go on across the gap with a phrase whose first token has this position.
-    fn start_before(&self, gap: usize, first: usize) -> Option<usize> {
+    fn start_before(&self, gap: usize, first: usize) -> Option<Start> {
         let ends = &self.ends[gap];
         let nearest = ends.get(ends.partition_point(|end| end.position >= first))?;
         (first - nearest.position <= self.gaps[gap].distance).then_some(nearest.start)

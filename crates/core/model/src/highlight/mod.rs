@@ -1,5 +1,6 @@
 //! Finds the parts of a hit's text that made it match, so that a client can highlight them.
 
+mod exclusion;
 mod focus;
 mod phrases;
 #[cfg(test)]
@@ -27,8 +28,14 @@ const TEST_EFFORT: usize = 10;
 
 struct Phrase<'a> {
     words: Vec<TokenTest<'a>>,
-    /// Its parts in a `W/n` or `PRE/n`. It has none if it is asked for by itself.
+    /// Its parts in a `W/n`, `PRE/n` or `NOT W/n`. It has none if it is asked for by itself.
     links: Vec<Link>,
+}
+
+impl Phrase<'_> {
+    fn only_rules_out(&self) -> bool {
+        self.links.first().is_some_and(Link::only_rules_out)
+    }
 }
 
 /// The byte ranges of `text` to highlight, ascending and disjoint. The search must have been
@@ -71,7 +78,17 @@ pub struct Highlighter<'a> {
 
 impl<'a> Highlighter<'a> {
     pub fn new(search: &'a Search, rule: TokenRule, wants_anchors: bool) -> Self {
-        let phrases = Phrases::of(search.query.text(), search.filter.iter().flat_map(|it| it.matches()));
+        Self::of_search(search, rule, wants_anchors, wants_anchors)
+    }
+
+    /// It anchors excerpts as release 0.9.0 did, which took any occurrence of the left side of a `NOT W/n`.
+    pub fn without_exclusions(search: &'a Search, rule: TokenRule) -> Self {
+        Self::of_search(search, rule, true, false)
+    }
+
+    fn of_search(search: &'a Search, rule: TokenRule, wants_anchors: bool, follows_exclusions: bool) -> Self {
+        let matches = search.filter.iter().flat_map(|it| it.matches());
+        let phrases = Phrases::of(search.query.text(), matches, follows_exclusions);
         let is_only_for_excerpts = search.form.excerpt && !search.include.highlights;
         Self { is_only_for_excerpts, ..Self::of(phrases, rule, wants_anchors) }
     }
@@ -79,7 +96,7 @@ impl<'a> Highlighter<'a> {
     /// It finds only the marks that an excerpt needs.
     pub fn for_excerpts(ExcerptQuery { text, matches, rule }: &'a ExcerptQuery) -> Self {
         let matches = matches.iter().map(|(expression, is_wanted)| (expression, *is_wanted));
-        Self::of(Phrases::of(text.as_ref(), matches), *rule, true)
+        Self::of(Phrases::of(text.as_ref(), matches, true), *rule, true)
     }
 
     fn of(phrases: Phrases<'a>, rule: TokenRule, wants_anchors: bool) -> Self {
@@ -139,6 +156,9 @@ impl<'a> Highlighter<'a> {
             }
             pass.recent.pass_over(&starts[next..]);
             position += starts.len();
+            if let Some(focus) = &mut pass.focus {
+                focus.pass(if end == text.len() { usize::MAX } else { position }, end);
+            }
         }
         Ok(Marks { highlights: pass.marked, anchor: pass.focus.and_then(|focus| focus.anchor(text)) })
     }
@@ -162,8 +182,11 @@ impl Pass<'_> {
         pace: &mut Pacer,
     ) -> Result<()> {
         let Some(start) = self.recent.start_of(&phrase.words, pace).await else { return Ok(()) };
-        self.held.grow_to(2 * size_of_val(&self.marked[..]))?;
-        mark(&mut self.marked, start..end);
+        self.held
+            .grow_to(2 * size_of_val(&self.marked[..]) + self.focus.as_ref().map_or(0, Focus::grown_bytes))?;
+        if !phrase.only_rules_out() {
+            mark(&mut self.marked, start..end);
+        }
         if let Some(focus) = &mut self.focus {
             focus.note(phrase, position, start..end);
             pace.spend(TEST_EFFORT * phrase.links.len()).await;

@@ -3,7 +3,8 @@
 use foldhash::HashMap;
 
 use super::Phrase;
-use super::focus::{Link, Proximities};
+use super::exclusion::Exclusion;
+use super::focus::{Link, Proximities, Role};
 use super::tokens::Beginnings;
 use crate::{Match, Pattern, Sieve, Signature, TextQuery, TokenTest};
 
@@ -19,11 +20,17 @@ pub(super) struct Phrases<'a> {
     /// The distinct lengths of the keys, ascending.
     key_lengths: Vec<usize>,
     pub beginnings: Beginnings,
+    /// Whether the right side of a `NOT W/n` is looked for. Only anchors need it.
+    follows_exclusions: bool,
 }
 
 impl<'a> Phrases<'a> {
-    pub fn of(text: Option<&'a TextQuery>, matches: impl Iterator<Item = (&'a Match, bool)>) -> Self {
-        let mut phrases = Self::default();
+    pub fn of(
+        text: Option<&'a TextQuery>,
+        matches: impl Iterator<Item = (&'a Match, bool)>,
+        follows_exclusions: bool,
+    ) -> Self {
+        let mut phrases = Self { follows_exclusions, ..Self::default() };
         for term in text.into_iter().flat_map(|query| &query.terms) {
             phrases.add(vec![TokenTest::of_term(&term.term)]);
         }
@@ -65,9 +72,13 @@ impl<'a> Phrases<'a> {
                 self.add(patterns.iter().map(Pattern::token_test).collect())
             }
             Match::Near { .. } | Match::Before { .. } if is_wanted => {
-                let first = self.all.len();
-                self.add_side(expression);
-                self.proximities.link(expression, Link::WHOLE, &mut self.all[first..]);
+                self.add_chain(expression, Role::Passage)
+            }
+            Match::NotNear { left, right, distance } if is_wanted && self.follows_exclusions => {
+                let place = self.proximities.exclusions.len();
+                self.proximities.exclusions.push(Exclusion::new(right, *distance));
+                self.add_chain(left, Role::Wanted(place));
+                self.add_chain(right, Role::Other(place));
             }
             Match::Phrase(_) | Match::Near { .. } | Match::Before { .. } => {}
             Match::Field { .. } | Match::Uncut { .. } => {}
@@ -80,6 +91,12 @@ impl<'a> Phrases<'a> {
             }
             Match::Not(part) => self.add_match(part, !is_wanted),
         }
+    }
+
+    fn add_chain(&mut self, side: &'a Match, role: Role) {
+        let first = self.all.len();
+        self.add_side(side);
+        self.proximities.link(side, Link::whole(role), &mut self.all[first..]);
     }
 
     /// Adds the side's phrases in the order in which they are written.

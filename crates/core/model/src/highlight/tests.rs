@@ -127,3 +127,41 @@ fn an_excerpt_shows_what_matched_and_no_lone_side() {
     let loose = format!("fix {} price. {} fix it at that price", &filler[..540], &filler[..2700]);
     assert!(shown(&loose, "fix W/200 price").contains("fix it at that price"));
 }
+
+fn side() -> impl Strategy<Value = Match> {
+    let word = || "(a|b|ab)".prop_map(Pattern::Term);
+    let phrase = move || prop::collection::vec(word(), 1..3).prop_map(Match::Phrase);
+    let words = near(word().prop_map(|it| Match::Phrase(vec![it])).boxed());
+    prop_oneof![phrase(), prop::collection::vec(phrase(), 2).prop_map(Match::Or), words]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+    #[test]
+    fn the_anchor_of_an_exclusion_starts_an_occurrence_that_is_not_ruled_out(
+        tokens in prop::collection::vec(WORD, 0..30),
+        (left, right, distance) in (side(), side(), 1..4u32),
+    ) {
+        let (text, mut bytes) = (tokens.join(" "), Vec::new());
+        analyzer::for_each_token(&text, |_, range| bytes.push(range));
+        let (others, reach) = (spans(&right, &tokens), distance as usize);
+        let mut free = spans(&left, &tokens);
+        free.retain(|a| !others.iter().any(|b| a != b && b.0 <= a.1 + reach && a.0 <= b.1 + reach));
+        let of_left = marks(&text, left.clone(), false).highlights;
+        let expression = Match::NotNear { left: left.into(), right: right.into(), distance };
+        let Marks { highlights, anchor } = marks(&text, expression, false);
+        prop_assert_eq!(highlights, of_left);
+        prop_assert_eq!(anchor.is_none(), free.is_empty());
+        prop_assert!(anchor.is_none_or(|anchor| free.iter().any(|it| bytes[it.0].start == anchor)));
+    }
+}
+
+#[test]
+fn an_excerpt_passes_over_any_number_of_occurrences_that_are_ruled_out() {
+    let (footer, filler) =
+        ("Privileged and confidential. ".repeat(2000), "Nothing else of note. ".repeat(2000));
+    for end in ["", &filler, &footer] {
+        let text = format!("{footer}Do keep all this privileged advice to yourself. {end}");
+        assert!(shown(&text, "privileged NOT W/2 confidential").contains("privileged advice"));
+    }
+}

@@ -64,6 +64,10 @@ pub fn profile(
                 if source.provenance == Provenance::UneditedExport { kind.of_an_export() } else { kind };
             has_names.extend((spelling.has_addresses && shown.has_names()).then(|| name.clone()));
             kinds.entry(name.clone()).or_default().add(kind);
+            let is_column = |column: &String| *options.fields.renamed.get(column).unwrap_or(column) == name;
+            if let Some((_, &named)) = source.kinds.iter().find(|it| is_column(it.0)) {
+                proposal.attributes.entry(name.clone()).or_insert(named);
+            }
             source.spellings.insert(name, spelling);
         }
     }

@@ -42,6 +42,12 @@ impl Choice {
             if let Wanted::Beginning(beginning) = wanted {
                 floor.raise_for_pattern(caller, cluster_state, beginning, &found);
                 floor.admit(snapshot)?;
+                if cluster_state.awaits_collection(beginning, &found) {
+                    let message = format!(
+                        "the first site has a collection that fits {beginning}* and has not arrived here; wait for it, or name the others"
+                    );
+                    return Err(Error::new(ErrorCode::ShardRejoining, message));
+                }
                 let absent = format!("no collection that you may search fits {beginning}*");
                 found.first().ok_or_else(|| Error::new(ErrorCode::NotFound, absent))?;
             }

@@ -25,7 +25,7 @@ use super::query::{PreparedSearch, QueryArguments};
 use super::values::Absent;
 use super::window::Cut;
 use crate::connection::ConnectionArguments;
-use crate::receipts::{SIGNED_LIST, require_room_for_receipts, sha256_of_file};
+use crate::receipts::{KINDS, SIGNED_LIST, require_room_for_receipts, sha256_of_file};
 use crate::table::{print_json, progress_bar};
 
 #[derive(clap::Args)]
@@ -144,7 +144,8 @@ pub async fn run(
 
 /// The files get their names one after another at the end, so whatever would stop one of them must stop the export first.
 fn check_names(output: &Path, receipts: Option<&Path>) -> Result<()> {
-    let own = [output.to_owned(), output.with_added_extension(SIGNED_LIST)];
+    let own =
+        [output.to_owned(), output.with_added_extension(SIGNED_LIST), output.with_added_extension(KINDS)];
     let beside = output.with_added_extension(RECEIPTS);
     for path in own.iter().chain([&beside]).map(PathBuf::as_path).chain(receipts) {
         let is_folder = path.is_dir() || path.as_os_str().as_encoded_bytes().ends_with(b"/");
@@ -225,6 +226,7 @@ impl<'a> Draft<'a> {
         snapshot: Snapshot,
     ) -> Result<PathBuf> {
         let list_path = self.output.with_added_extension(SIGNED_LIST);
+        let like_lists = self.writer.like_lists().clone();
         let (written, list) = (self.writer.close()?, draft_of(self.output)?);
         let file = Some(sha256_of_file(self.file.path())?.to_string());
         let whole = ProductionRequest {
@@ -241,9 +243,15 @@ impl<'a> Draft<'a> {
         written.persist()?;
         list.persist(&list_path)?.sync_all()?;
         // Those of an earlier export would be handed over as this one's.
-        let beside = self.output.with_added_extension(RECEIPTS);
-        if beside.exists() {
-            std::fs::remove_file(&beside).with_context(|| format!("can't remove {}", beside.display()))?;
+        for beside in
+            [RECEIPTS, KINDS].map(|it| self.output.with_added_extension(it)).iter().filter(|it| it.exists())
+        {
+            std::fs::remove_file(beside).with_context(|| format!("can't remove {}", beside.display()))?;
+        }
+        if !like_lists.is_empty() {
+            let kinds = draft_of(self.output)?;
+            serde_json::to_writer(&kinds, &like_lists)?;
+            kinds.persist(self.output.with_added_extension(KINDS))?.sync_all()?;
         }
         self.receipts.as_file().sync_all()?;
         self.receipts.persist(receipts_path)?;

@@ -14,7 +14,7 @@ use tideline_files::{
 };
 use tideline_model::AttributeKind;
 
-use crate::receipts::{SIGNED_LIST, sha256_of_file};
+use crate::receipts::{KINDS, SIGNED_LIST, sha256_of_file};
 
 /// The help lists the flags under this heading last, since an error names the one that a file needs.
 const SETTLING: &str = "For a file that can be read in two ways";
@@ -150,6 +150,11 @@ impl Input {
                 Some(Cells::Own) => Provenance::Own,
                 None => provenance(&source.path, !self.no_text),
             };
+            let kinds = source.path.with_added_extension(KINDS);
+            if source.provenance != Provenance::Own && kinds.exists() {
+                let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&kinds)?)?);
+                source.kinds = read().map_err(|error| error.context(kinds.display().to_string()))?;
+            }
         }
         for file in skipped {
             eprintln!("Skipped {file:?}, which is hidden and not known as a table or as mail");

@@ -126,6 +126,7 @@ pub fn rewrite_as(archive: &Path, writes: &[Value], version: u32, key: &SecretKe
                 automatic: false,
                 added_at: Default::default(),
                 names_changed_at: None,
+                neighbours: Vec::new(),
                 ..serde_json::from_value(seal).unwrap()
             };
             *manifest = json!({"version": 1, "seal": seal.signed(key), "runs": [run]});
