@@ -485,6 +485,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A replacing load wrote purged mail over its slip sheet](import-and-export/bug-replacing-load-refills-a-slip-sheet.md)
 - [Replacing mail restored a redacted source](import-and-export/bug-replacing-mail-restores-a-source.md)
 - [A tag with a digit in `thread_links` stopped no export](import-and-export/bug-tag-with-a-digit-in-thread-links.md)
+- [`w5` and `within 5` in a term list were searched as phrases](import-and-export/bug-loose-distance-is-a-phrase.md)
 
 ## Archives, receipts and purges
 
@@ -671,6 +672,11 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A follower that was opened again forgot its older idempotency keys](archives-and-purges/bug-reopened-follower-forgets-keys.md)
 - [A second site stopped saving its own keys](archives-and-purges/bug-second-site-stops-saving-keys.md)
 - [A stale record hid a later manifest of 0.9.0](archives-and-purges/bug-stale-record-hides-a-manifest.md)
+- [A missing mount passed for a new archive after an upgrade or a restore](archives-and-purges/bug-missing-mount-after-a-restore.md)
+- [A mount could go between a backup's check and its write](archives-and-purges/bug-mount-goes-after-the-check.md)
+- [A late copy of a hold's placing revived it](archives-and-purges/bug-copy-revives-a-hold.md)
+- [The last release could not restore a closed matter whose holds had changed](archives-and-purges/bug-way-back-lacks-closed-matters.md)
+- [A second site's pattern left out a matter that had not arrived](archives-and-purges/bug-pattern-lacks-a-matter.md)
 
 ## Access and connections
 
