@@ -11,6 +11,10 @@
 `large_run` stands for `python3 benchmarks/large_run`. Every host needs that folder, CLUSTER and the two programs.
 The hosts' clocks must agree to within a fraction of a second, since each follows the timetable by itself.
 To try a power cut, cut the power during a `steady`, and then run `start` and `read-back` under another --name.
+
+To compare two programs on the same data, load with the older, and run `stop keep` once the merges have ended. Then give
+each its turns, and run `stop rewind` after each. That takes the whole cluster back to what was kept, its version
+included. Give `stop` a run of its own, since no machine waits for the others.
 """
 
 import argparse
@@ -21,7 +25,7 @@ import report
 import times
 from generator import Generator
 from machine import Machine
-from plan import Plan
+from plan import FAULTS, VICTIMS, Plan
 
 PROGRAMS = Path(__file__).resolve().parents[2] / "target/release"
 STEPS = [
@@ -37,6 +41,7 @@ STEPS = [
     "no-cutoffs",
     "read-back",
 ]
+OTHER_STEPS = ["highest", "saturated", "stop", "keep", "rewind"]
 
 
 def add_run_options(parser):
@@ -45,16 +50,21 @@ def add_run_options(parser):
     parser.add_argument("--data", type=Path, required=True, help="for this machine's nodes")
     parser.add_argument("--out", type=Path, required=True, help="for its records")
     parser.add_argument("--documents", type=int, required=True)
-    parser.add_argument("--steps", nargs="+", default=STEPS, choices=[*STEPS, "highest", "stop"])
+    parser.add_argument("--steps", nargs="+", default=STEPS, choices=[*STEPS, *OTHER_STEPS])
+    parser.add_argument("--victims", nargs="+", default=VICTIMS, choices=VICTIMS)
+    parser.add_argument("--faults", nargs="+", default=[*FAULTS, "emptied"], choices=[*FAULTS, "emptied"])
     parser.add_argument("--shape", default="embedding")
     parser.add_argument("--rate", type=float, default=1500, help="searches a second")
     parser.add_argument("--writes", type=int, default=200, help="a second")
     parser.add_argument("--ask-voters", action="store_true", help="send requests to them, and not to the other nodes")
     parser.add_argument("--k", help="the share of each k, as for `tideline bench`")
+    parser.add_argument("--kinds", help="the share of each kind of ranking, likewise")
+    parser.add_argument("--clients", type=int, default=600, help="of `saturated`")
     parser.add_argument("--checks", type=int, default=200, help="answers to keep of each phase")
     parser.add_argument("--threads", type=int, help="of a node; by default its share of the machine's cores")
     parser.add_argument("--cores", type=int, default=4, help="of a machine, to divide the rate by")
     parser.add_argument("--steady-seconds", type=int, default=300)
+    parser.add_argument("--step-seconds", type=int, default=10, help="of `saturated`, and each rate of `highest`")
     parser.add_argument("--short-seconds", type=int, default=30, help="of each phase but `steady` and `faults`")
     parser.add_argument("--merge-seconds", type=int, default=150, help="the longest wait for merges after the load")
     parser.add_argument("--copy-seconds", type=int, default=50, help="for the emptied machine's copy")
@@ -97,12 +107,14 @@ def parse_options():
 def rehearse(options, others):
     rehearsal.isolate()
     plan = Plan(*rehearsal.hosts(5, options.machines), shards=2 * options.machines, nodes_each=1, first_port=7700)
-    plan.write(options.work / "cluster", options.program)
+    if not (options.work / "cluster").exists():
+        plan.write(options.work / "cluster", options.program)
     common = ["--program", options.program, "--generator", options.generator, "--name", options.name]
     rehearsal.run_everywhere(plan, options, [*common, *others])
-    records = report.Records(options.work / "out", options.name)
-    report.write(records)
-    report.check(records, options.generator)
+    if any(options.work.glob(f"out/*/{options.name}/run.json")):
+        records = report.Records(options.work / "out", options.name)
+        report.write(records)
+        report.check(records, options.generator)
 
 
 def main():

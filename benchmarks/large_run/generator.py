@@ -39,9 +39,15 @@ class Generator(Host):
         if timetable(self.options, 0):
             self.measure()
         if self.is_first and "highest" in steps:
-            self.send("highest", *self.usual("highest"), "--record", self.out / "highest").wait()
+            record = ["--seconds", self.options.step_seconds, "--record", self.out / "highest"]
+            self.send("highest", *self.usual("highest"), *record).wait()
+        if self.is_first and "saturated" in steps:
+            self.send("saturated", "--clients", self.options.clients, "--seconds", self.options.step_seconds).wait()
         if self.is_first and "read-back" in steps:
             self.send("read-back", "--check-writes", *(it.parent for it in self.options.out.glob("*/*/writes"))).wait()
+        if "rewind" in steps:
+            for undone in self.options.out.glob("*/*/writes"):
+                undone.unlink()
         for path in [*self.out.glob("*/searches.csv"), *self.out.glob("*/samples")]:
             path.with_name(path.name + ".xz").write_bytes(lzma.compress(path.read_bytes(), preset=1))
             path.unlink()
@@ -138,6 +144,7 @@ class Generator(Host):
         common = ["--skip-load", "--class-ms", 0, "--cores", cores, "--users", USERS, "--stream", stream]
         common += ["--health-check-ms", HEALTH_CHECK_MS]
         common += ["--k", self.options.k] if self.options.k else []
+        common += ["--kinds", self.options.kinds] if self.options.kinds else []
         urls = self.plan.voter_urls() if self.options.ask_voters else self.urls
         with open(self.out / f"{name}.txt", "w") as report:
             return self.bench(urls, *common, *arguments, stdout=report, stderr=subprocess.STDOUT)

@@ -13,12 +13,22 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from host import Host, wait_for
-from plan import FAULT_SECONDS, FAULT_SLOTS, FAULTS, ZONES, sleep_until, timetable
+from plan import FAULT_SECONDS, FAULTS, ZONES, fault_slots, sleep_until, timetable
 
 LOAD_TRIES = 3
 # A slowed machine's nodes run for a quarter of each period.
 SLOW_PERIOD_SECONDS = 0.04
 LOG_BYTES_KEPT = 600_000
+
+
+def link_or_copy(source: str, target: str) -> None:
+    """A segment is named by its content, so it never changes. The disk has no room for copies of them."""
+    (os.link if source.endswith(".segment") else shutil.copy2)(source, target)
+
+
+def replace_folder(source: Path, target: Path) -> None:
+    shutil.rmtree(target, ignore_errors=True)
+    shutil.copytree(source, target, copy_function=link_or_copy)
 
 
 class Node:
@@ -28,6 +38,7 @@ class Node:
         self.url = url
         self.name = f"n{number}"
         self.home = options.data / self.name
+        self.kept = options.data / f"{self.name}.kept"
         if not self.home.exists():
             shutil.copytree(options.folder / self.name, self.home)
             # Otherwise a power cut can leave the configuration empty.
@@ -86,6 +97,11 @@ class Machine(Host):
         self.save_logs()
         if "stop" in steps:
             self.kill()
+            for node in self.nodes:
+                if "keep" in steps:
+                    replace_folder(node.home, node.kept)
+                if "rewind" in steps:
+                    replace_folder(node.kept, node.home)
 
     def start(self, *flags):
         threads = self.options.threads or max(1, len(os.sched_getaffinity(0)) // len(self.nodes))
@@ -150,13 +166,14 @@ class Machine(Host):
     def suffer_faults(self, phase):
         faults = dict(zip(FAULTS, [self.killed, self.paused, self.cut_off, self.slowed], strict=True))
         faults["emptied"] = self.emptied
-        for slot, (victim, name) in enumerate(FAULT_SLOTS):
+        slots = fault_slots(self.options)
+        for slot, (victim, name) in enumerate(slots):
             sleep_until(phase.fault_time(slot))
             if self.is_victim(victim, name):
                 self.note(f"fault: {victim} {name}")
                 faults[name](time.time() + FAULT_SECONDS)
                 if name in ("killed", "emptied"):
-                    is_last = slot == len(FAULT_SLOTS) - 1
+                    is_last = slot == len(slots) - 1
                     self.await_ready(until=phase.begins + phase.seconds if is_last else phase.fault_time(slot + 1) - 1)
 
     def is_victim(self, victim, fault):

@@ -8,10 +8,11 @@ from pathlib import Path
 
 FAULTS = ["killed", "paused", "cut off", "slowed"]
 FAULT_SECONDS = 10
+VICTIMS = ["a machine", "a coordinator", "the leader"]
 # Who suffers what, in turn. A coordinator is a voter that doesn't lead.
 # The machine's copy takes longest, and so is last.
 FAULT_SLOTS = [
-    *((victim, fault) for victim in ("a machine", "a coordinator", "the leader") for fault in FAULTS),
+    *((victim, fault) for victim in VICTIMS for fault in FAULTS),
     *((victim, "emptied") for victim in ("a coordinator", "the leader", "a machine")),
 ]
 # A fault, and as long again without one.
@@ -91,13 +92,18 @@ class Phase:
         return self.begins + LEAD_IN_SECONDS + slot * FAULT_SLOT_SECONDS
 
 
+def fault_slots(options):
+    return [(victim, fault) for victim, fault in FAULT_SLOTS if victim in options.victims and fault in options.faults]
+
+
 def timetable(options, begins):
     """The phases that `options.steps` names. The others of those steps take as long as they take."""
     short = LEAD_IN_SECONDS + options.short_seconds
+    faults = (len(fault_slots(options)) - 1) * FAULT_SLOT_SECONDS + FAULT_SECONDS
     lengths = {
         "warm-up": 2 * LEAD_IN_SECONDS,
         "steady": options.steady_seconds,
-        "faults": LEAD_IN_SECONDS + (len(FAULT_SLOTS) - 1) * FAULT_SLOT_SECONDS + FAULT_SECONDS + options.copy_seconds,
+        "faults": LEAD_IN_SECONDS + faults + options.copy_seconds,
         "zone": short + FAULT_SLOT_SECONDS,
         "restarts": short + FAULT_SLOT_SECONDS,
         "flood": short,
