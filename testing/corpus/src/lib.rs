@@ -8,6 +8,7 @@
 //! - [`litigation`] is readable, for the demo.
 
 mod adversary;
+mod copies;
 mod embedding;
 mod firm;
 pub mod litigation;
@@ -16,6 +17,7 @@ mod rng;
 mod synthetic;
 
 pub use adversary::{Adversary, Limits};
+pub use copies::Copies;
 pub use firm::{Firm, Request, Task};
 pub use mix::{Class, Kind, Mix};
 pub use rng::SeededRng;

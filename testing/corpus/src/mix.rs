@@ -63,12 +63,22 @@ impl Corpus {
     }
 
     fn query(&self, class: Class, rng: &mut SeededRng) -> Query {
+        let original = self.draw_group(rng).map(|group| self.original(group));
         let topic = match self.settings.shape {
-            Shape::Plain | Shape::Hard | Shape::Embedding => self.topics.draw(rng),
+            Shape::Plain | Shape::Hard | Shape::Embedding | Shape::Copies(_) => self.topics.draw(rng),
             Shape::WinnersLast | Shape::WinnersInOneMatter => WINNING_TOPIC,
         };
-        let text = self.query_text(topic, rng);
-        let mut vector = || self.vector(Role::Query, topic, rng).expect("the corpus has vectors");
+        let text = match &original {
+            Some(original) => words_of(&original.text, rng),
+            None => self.query_text(topic, rng),
+        };
+        let mut vector = || {
+            let vector = match &original {
+                Some(original) => self.vector_about(original, rng),
+                None => self.vector(Role::Query, topic, rng),
+            };
+            vector.expect("the corpus has vectors")
+        };
         match class.kind {
             Kind::Text => Ranking::Text(text).into(),
             Kind::Vector => Ranking::Vector(vector()).into(),
@@ -99,6 +109,13 @@ impl Corpus {
         }
         TextQuery::new(&text)
     }
+}
+
+/// A query of some words of a text.
+fn words_of(text: &str, rng: &mut SeededRng) -> TextQuery {
+    let mut words = Vec::from_iter(text.split_inclusive(' '));
+    words.extend(words.is_empty().then_some("ba "));
+    TextQuery::new(&String::from_iter((0..rng.weighted(&QUERY_WORDS)).map(|_| *rng.pick(&words))))
 }
 
 impl Kind {

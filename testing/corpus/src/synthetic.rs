@@ -10,6 +10,7 @@ use tideline_model::{
     AttributeKind, Change, DocId, Document, Metric, Passage, Schema, TokenRule, Value, Write, score,
 };
 
+use crate::copies::Copies;
 use crate::embedding::{Embeddings, Role};
 use crate::rng::{SeededRng, Zipf};
 
@@ -82,6 +83,14 @@ pub enum Shape {
     WinnersInOneMatter,
     /// Like `Plain`, but its vectors have the few strong directions of a real model's.
     Embedding,
+    /// Half of the documents are exact or near copies, and every search is about one of their originals.
+    Copies(Copies),
+}
+
+impl Shape {
+    fn has_embeddings(self) -> bool {
+        matches!(self, Self::Embedding | Self::Copies(Copies { are_embeddings: true, .. }))
+    }
 }
 
 impl std::str::FromStr for Shape {
@@ -94,7 +103,13 @@ impl std::str::FromStr for Shape {
             "winners-last" => Ok(Self::WinnersLast),
             "winners-in-one-matter" => Ok(Self::WinnersInOneMatter),
             "embedding" => Ok(Self::Embedding),
-            _ => Err("expected plain, embedding, hard, winners-last or winners-in-one-matter"),
+            "copies" | "floods" | "plain-copies" | "plain-floods" => Ok(Self::Copies(Copies {
+                are_floods: name.ends_with("floods"),
+                are_embeddings: !name.starts_with("plain"),
+            })),
+            _ => Err(
+                "expected plain, embedding, hard, winners-last, winners-in-one-matter, copies, floods, plain-copies or plain-floods",
+            ),
         }
     }
 }
@@ -138,7 +153,7 @@ impl Corpus {
             embeddings: None,
             passages: 1,
         };
-        if settings.shape == Shape::Embedding {
+        if settings.shape.has_embeddings() {
             corpus.embeddings =
                 Some(Embeddings::new(settings.dimensions, corpus.rng(Purpose::Embeddings, 0)));
         }
@@ -187,7 +202,10 @@ impl Corpus {
     pub fn text_of(&self, number: u64) -> String {
         let mut rng = self.rng(Purpose::Document, number);
         let (_, topic) = self.attributes_and_topic(number, &mut rng);
-        self.text(topic, &mut rng)
+        match self.draw_copy(&mut rng) {
+            Some(copy) => self.text_of_copy(&copy, &mut rng),
+            None => self.text(topic, &mut rng),
+        }
     }
 
     /// The number of the document's matter, at far less cost than the document.
@@ -230,9 +248,15 @@ impl Corpus {
 
     fn compose(&self, number: u64, mut rng: SeededRng) -> Document {
         let (attributes, topic) = self.attributes_and_topic(number, &mut rng);
-        let text = self.text(topic, &mut rng);
+        let copy = self.draw_copy(&mut rng);
+        let text = match &copy {
+            Some(copy) => self.text_of_copy(copy, &mut rng),
+            None => self.text(topic, &mut rng),
+        };
         let (mut vector, mut passages) = (None, Vec::new());
-        if self.passages > 1 {
+        if let Some(copy) = &copy {
+            vector = self.vector_of_copy(copy, &mut rng);
+        } else if self.passages > 1 {
             let count = 1 + rng.below(2 * u64::from(self.passages) - 1);
             let vectors = (0..count).filter_map(|_| self.vector(Role::Document, topic, &mut rng));
             passages.extend(vectors.map(|vector| Passage { start: 0, end: 0, vector }));
@@ -248,6 +272,7 @@ impl Corpus {
         let matter = self.matters.draw(rng);
         let attributes = self.attributes(matter, rng);
         let is_winner = match shape {
+            Shape::Copies(_) => return (attributes, self.topics.draw(rng)),
             Shape::Plain | Shape::Hard | Shape::Embedding => false,
             Shape::WinnersLast => number >= documents - documents / 50,
             Shape::WinnersInOneMatter => matter == WINNING_MATTER,
@@ -268,7 +293,7 @@ impl Corpus {
         attributes.map(|(name, value)| (name.to_owned(), value)).into()
     }
 
-    fn text(&self, topic: u64, rng: &mut SeededRng) -> String {
+    pub(crate) fn text(&self, topic: u64, rng: &mut SeededRng) -> String {
         let length = (self.settings.words as f32 * rng.log_normal(1.0)).round() as usize;
         let mut text = String::with_capacity(length * 6);
         for _ in 0..length {
@@ -312,7 +337,7 @@ impl Corpus {
             let (mean, spread) = match self.settings.shape {
                 Shape::Hard if dimension % 128 == 5 => (30.0, 4.0),
                 Shape::Hard => (2.0, 0.77),
-                Shape::Embedding => (0.0, 1.0),
+                shape if shape.has_embeddings() => (0.0, 1.0),
                 _ => (0.63, 0.77),
             };
             mean * common.normal() + spread * own.normal()

@@ -94,7 +94,7 @@ struct CorpusArguments {
     /// The mean number of words in a text
     #[arg(long, default_value_t = Settings::default().words)]
     words: u32,
-    /// The kind of corpus: plain, embedding, hard, winners-last or winners-in-one-matter
+    /// The kind of corpus: plain, embedding, hard, winners-last, winners-in-one-matter, copies, floods, plain-copies or plain-floods
     #[arg(long, default_value = "plain")]
     shape: Shape,
     /// The mean number of a document's vectors. Mail that is cut into passages has about 7
