@@ -126,14 +126,14 @@ impl Top {
             self.found[kept] = found;
             kept += usize::from(found.score.descending() < last);
             if found.score.descending() == last {
-                tied.push(found);
+                tied.push((found.id(segments), found));
             }
         }
         self.found.truncate(kept);
         let room = self.limit - kept;
-        self.last_kept =
-            Some(tied.select_nth_unstable_by_key(room - 1, |it| it.id(segments)).1.key(segments));
-        self.found.extend(&tied[..room]);
+        let (_, last_kept) = *tied.select_nth_unstable_by(room - 1, |a, b| a.0.cmp(&b.0)).1;
+        self.last_kept = Some(last_kept.key(segments));
+        self.found.extend(tied[..room].iter().map(|&(_, found)| found));
     }
 }
 

@@ -1,5 +1,7 @@
 //! Takes the scored documents of one slice, and decides which of them the cutoff lets through.
 
+use std::cell::Cell;
+
 use tideline_model::{Qualifier, RankKey, Result, Score};
 
 use super::Job;
@@ -11,6 +13,8 @@ const MAX_BATCH: u32 = 256;
 /// With more ties with the cutoff in a batch, their ids are compared here. The list of the best would drop the
 /// losers too, but at a higher cost.
 const MAX_UNCHECKED_TIES: usize = 8;
+/// Once so many ties have lost, there are likely enough more that it pays to find out how far ids ascend.
+const LOST_TIES_BEFORE_RUNS: u32 = 8;
 
 /// Scoring code may leave a matching document out only if [`Self::admits`] refuses an upper bound
 /// on its score. Then the floor is true.
@@ -21,12 +25,17 @@ pub struct Collector<'a> {
     cutoff: Option<RankKey>,
     batch: Vec<Found>,
     batch_size: usize,
+    lost_ties: Cell<u32>,
+    /// With this score, the documents from the first ordinal to before the second rank after a cutoff that it has had.
+    lost_run: Cell<(Score, u32, u32)>,
 }
 
 impl<'a> Collector<'a> {
     pub fn new(job: &'a Job, segments: &'a Segments, segment: u32) -> Self {
         let batch_size = (job.query.limit / 2 + 1).min(MAX_BATCH) as usize;
-        Self { job, segments, segment, cutoff: job.exchange(&[], segments), batch: Vec::new(), batch_size }
+        let (cutoff, lost_ties, lost_run) =
+            (job.exchange(&[], segments), 0.into(), (Score::ZERO, 0, 0).into());
+        Self { job, segments, segment, cutoff, batch: Vec::new(), batch_size, lost_ties, lost_run }
     }
 
     /// No score below this is admitted. One equal to it may be, by its id. It can fall again, but
@@ -39,7 +48,23 @@ impl<'a> Collector<'a> {
     /// Whether the document would pass the cutoff with this score.
     #[inline]
     pub fn admits(&self, ordinal: u32, score: Score) -> bool {
-        self.cutoff.as_ref().is_none_or(|cutoff| reaches(cutoff, score, || self.id(ordinal)))
+        let Some(cutoff) = &self.cutoff else { return true };
+        if score != cutoff.score {
+            return score > cutoff.score;
+        }
+        let (lost_score, start, end) = self.lost_run.get();
+        !(score == lost_score && (start..end).contains(&ordinal)) && self.wins_tie(cutoff, ordinal)
+    }
+
+    /// If not, neither does any later document of its run of ascending ids.
+    fn wins_tie(&self, cutoff: &RankKey, ordinal: u32) -> bool {
+        let wins = reaches(cutoff, cutoff.score, || self.id(ordinal));
+        self.lost_ties.update(|lost| lost + u32::from(!wins));
+        if !wins && self.lost_ties.get() > LOST_TIES_BEFORE_RUNS {
+            let end = self.segments[self.segment as usize].end_of_ascending_ids(ordinal);
+            self.lost_run.set((cutoff.score, ordinal, end));
+        }
+        wins
     }
 
     /// Whether the document would pass the cutoff, and would not be on an earlier page.
