@@ -67,7 +67,7 @@ pub use folder::{FileListing, MANIFEST, Progress, SavedLog, SavedLogs, SegmentFi
 pub use history_files::HistoryFile;
 pub use kin::ErasedKin;
 pub use report::{TermCounter, TermHits};
-pub use segment::{Cluster, CommittedWrite, Dots, PreparedWrite, prepare};
+pub use segment::{Cluster, CommittedWrite, CopySet, CopySets, Dots, Outlook, PreparedWrite, prepare};
 pub use selection::{Selection, Sieve};
 pub use settings::Settings;
 pub use shard::{Division, HistoryEnd, RemovalBytes, ShardStore};

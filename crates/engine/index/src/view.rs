@@ -18,7 +18,7 @@ use crate::missing::Missing;
 use crate::purge::{self, ChangeRef};
 use crate::segment::patched::{DocumentPatches, PatchLog};
 use crate::segment::removals::Visible;
-use crate::segment::{HashedId, Kind, Readers, Segment, Upserts};
+use crate::segment::{CopySets, HashedId, Kind, Readers, Segment, Upserts};
 
 /// A shard at one snapshot. It keeps the segments that it was made from alive, so later writes and
 /// merges never change it. Cloning it is cheap.
@@ -555,6 +555,16 @@ impl SegmentView {
     /// The compressed vectors, or `None` in a collection without vectors.
     pub fn codes(&self) -> Option<&Codes> {
         self.readers.codes.as_ref()
+    }
+
+    /// Its sets of copies, if it has any and they have been found.
+    pub fn copy_sets(&self) -> Option<Arc<CopySets>> {
+        self.segment.copy_sets()
+    }
+
+    /// Takes note that a search has scored so many more of its documents than its hits explain.
+    pub fn note_needless_reads(&self, reads: f64) {
+        self.segment.note_needless_reads(reads);
     }
 
     /// The exact dot product of `query` with each document's f32 vector, or 0 for a document

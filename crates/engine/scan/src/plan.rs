@@ -154,7 +154,7 @@ impl Slicer<'_> {
 }
 
 /// The query came over the network, so a mismatch is an error and not a panic.
-fn check_shape(views: &[View], query: &ShardQuery) -> Result<()> {
+pub fn check_shape(views: &[View], query: &ShardQuery) -> Result<()> {
     if query.ranking.text().is_some_and(|text| text.terms.len() != query.statistics.holding.len()) {
         return Err(Error::invalid("the statistics are not of this query's terms"));
     }

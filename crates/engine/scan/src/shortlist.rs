@@ -216,6 +216,14 @@ impl Shortlist {
         }
     }
 
+    /// Raises `threshold` as far as the lower bounds allow.
+    pub fn tighten_fully(&mut self) {
+        self.count_lowers();
+        if self.lowers.len() > self.limit {
+            self.tighten();
+        }
+    }
+
     /// Takes out the `count` most promising that reach `threshold`, a cutoff that the floor already covers.
     /// They keep their order.
     pub fn take_best(&mut self, count: usize, threshold: f32) -> Vec<Survivor> {

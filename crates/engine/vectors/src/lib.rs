@@ -30,6 +30,7 @@ pub use contenders::Contenders;
 pub use layout::{BLOCK_ROWS, WIDE_ROWS};
 pub use planar::{LatePlanes, PlaneBytes, Planes, RotatedQueries};
 pub use row_map::RowMap;
+pub use whole::CodesAlong;
 
 use tideline_kernels::Probe;
 

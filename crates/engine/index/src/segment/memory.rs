@@ -42,6 +42,7 @@ impl Segment {
             }),
             self.purges.peek().map(|purges| size_of_val(&purges[..])),
             self.erased_lives.peek().map(|lives| lives.heap_bytes()),
+            Some(self.copy_set_bytes()),
             Some(self.removals.heap_bytes()),
             Some(self.recent.lock().heap_bytes()),
         ];

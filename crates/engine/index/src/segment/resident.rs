@@ -6,12 +6,14 @@
 //! | where vectors and records are, and the checksums of those and of the postings | always | likewise |
 //! | a column | from its first use, until it is idle and memory is short | likewise |
 //! | the late planes | once searches have missed them, while the node has room | never |
+//! | the sets of copies | once searches have read many needless vectors, while the node has room | never |
 //! | everything else | never | never |
 //!
 //! A segment without a file keeps everything.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tideline_container::{Section, Sections};
@@ -21,6 +23,7 @@ use tideline_vectors::{Basis, Codes, RowMap};
 
 use super::cached::Cached;
 use super::column::Column;
+use super::copies::CopySets;
 use super::erased_lives::ERASED_LIVES;
 use super::rows::{COLUMN, RECORDS, ROW_MAP, Upserts, VECTOR_PLACES, VECTORS, malformed};
 use super::{POSTINGS, Segment, codes};
@@ -32,6 +35,9 @@ pub(super) struct Resident {
     pub row_map: Cached<RowMap>,
     /// It has an entry for each of the segment's attributes.
     pub columns: BTreeMap<String, Cached<Column>>,
+    pub copies: Cached<CopySets>,
+    /// The bits of an `f64`: how many vectors searches have read that those might have spared them.
+    pub needless_reads: AtomicU64,
     /// Each search that is about to read this file of history has a clone.
     users: Arc<()>,
 }
@@ -158,7 +164,9 @@ impl Segment {
     /// Frees all that can be read again, if only old snapshots can need it.
     pub fn release_if_history(&self) {
         if self.file.is_some() && self.removals.is_history() {
-            let Resident { upserts, readers, row_map, columns, users: _ } = &self.resident;
+            let Resident { upserts, readers, row_map, columns, copies, needless_reads: _, users: _ } =
+                &self.resident;
+            copies.release();
             readers.release();
             upserts.release();
             row_map.release();

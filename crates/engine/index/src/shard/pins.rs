@@ -2,7 +2,7 @@
 //!
 //! Only the late planes of codes are worth pinning. A pass streams them, and would otherwise copy and check each
 //! page or read f32 rows in their place. Everything else is read in small pieces, for which the page cache is as
-//! good as the heap.
+//! good as the heap. The [sets of copies](crate::CopySets) are held on the same terms as the planes.
 
 use tideline_model::Result;
 
@@ -12,12 +12,14 @@ impl ShardStore {
     /// Pins the planes that searches have wanted since the last call, for as long as `reserve` grants their
     /// size. A plane is of use only together with the earlier ones, and rules out more rows than any later one.
     /// So one call gives each segment only its next plane, and a node's replicas share its room evenly.
+    /// Then it finds the sets of copies that searches have paid for.
     ///
     /// It returns about how many bytes of f32 rows those searches needed, which is what the planes can save some of.
     pub fn pin_wanted(&self, mut reserve: impl FnMut(u64) -> bool) -> Result<u64> {
         let segments = self.state().segments;
-        let live = segments.iter().filter(|segment| !segment.removals.is_history());
-        let (bytes, wanted): (Vec<_>, Vec<_>) = live.map(|segment| segment.take_wanted_plane()).unzip();
+        let mut live = segments.iter().filter(|segment| !segment.removals.is_history());
+        let (bytes, wanted): (Vec<_>, Vec<_>) =
+            live.clone().map(|segment| segment.take_wanted_plane()).unzip();
         let mut wanted = Vec::from_iter(wanted.into_iter().flatten());
         wanted.sort_by_key(|(plane, _)| *plane);
         for (_, sections) in wanted {
@@ -26,17 +28,21 @@ impl ShardStore {
             }
             sections.iter().try_for_each(|section| section.pin().map(drop))?;
         }
+        live.try_for_each(|segment| segment.find_wanted_copies(&mut reserve))?;
         Ok(bytes.into_iter().sum())
     }
 
     /// The size of what [`Self::pin_wanted`] has pinned.
-    pub fn late_plane_bytes(&self) -> u64 {
-        self.state().segments.iter().map(|segment| segment.late_plane_bytes() as u64).sum()
+    pub fn pinned_bytes(&self) -> u64 {
+        self.state().segments.iter().map(|it| (it.late_plane_bytes() + it.copy_set_bytes()) as u64).sum()
     }
 
     /// Frees what [`Self::pin_wanted`] has pinned.
     pub fn unpin(&self) {
-        self.state().segments.iter().for_each(|segment| segment.unpin_planes());
+        for segment in self.state().segments.iter() {
+            segment.unpin_planes();
+            segment.release_copy_sets();
+        }
     }
 
     /// Frees the files of history that no search is reading. Returns whether it had to leave any.

@@ -266,7 +266,7 @@ fn late_planes_are_pinned_once_they_are_missed_and_only_while_there_is_room() {
     let least = heap_after_pinning(false);
     search();
     assert!(heap_after_pinning(true) >= least + 64 * FILE_DOCUMENTS);
-    let one_plane = shard.late_plane_bytes();
+    let one_plane = shard.pinned_bytes();
     assert!((64..128).contains(&(one_plane / FILE_DOCUMENTS)), "a call pins one plane");
     for _ in 0..view.segments().unwrap()[0].codes().unwrap().basis().unwrap().planes() {
         search();
@@ -277,5 +277,5 @@ fn late_planes_are_pinned_once_they_are_missed_and_only_while_there_is_room() {
     }
     assert_eq!(shard.pin_wanted(|_| true).unwrap(), 0);
     shard.unpin();
-    assert_eq!((shard.heap_bytes(), shard.late_plane_bytes()), (least, 0));
+    assert_eq!((shard.heap_bytes(), shard.pinned_bytes()), (least, 0));
 }

@@ -5,6 +5,7 @@
 mod best_texts;
 mod collector;
 mod confirming;
+mod copies;
 mod exact;
 mod listing;
 mod parking;
@@ -40,6 +41,7 @@ use crate::top::{Found, Top};
 use best_texts::{BestTextSearch, BestTexts};
 use collector::Collector;
 use confirming::Confirming;
+use copies::CopyScan;
 use parking::Parking;
 use required::Required;
 use rescore::RescoreQueue;
@@ -99,6 +101,8 @@ pub struct Job {
     reply: oneshot::Sender<Result<Outcome>>,
     filtering: Filtering,
     text_side: TextSide,
+    /// It comes after the filter, and is here between its turns.
+    paused_copy_scan: Mutex<Option<Box<CopyScan>>>,
     /// A weighted sum finds these after its filter, and before its plan.
     best_text_search: OnceLock<BestTextSearch>,
     best_texts: OnceLock<BestTexts>,
@@ -142,6 +146,7 @@ impl Job {
             counts_terms: false,
             is_crowded: false,
             text_side: TextSide::new(&query, required, &room),
+            paused_copy_scan: Mutex::default(),
             best_text_search: OnceLock::new(),
             best_texts: OnceLock::new(),
             filtering: Filtering::new(shards.clone(), query.clone(), settings, room.clone()),
@@ -243,7 +248,9 @@ impl Job {
         let counts = self.matches.iter().map(|it| self.query.count.then_some(it.load(Relaxed)));
         let answer = |(hits, count)| ShardHits { hits, floor: floor.clone(), count };
         let answers = hits.into_iter().zip(counts).map(answer).collect();
-        Ok(Outcome { answers, term_counts, vectors_read: self.rescore_queue.lock().taken() as u64 })
+        let vectors_read = self.rescore_queue.lock().taken();
+        self.note_reads(vectors_read);
+        Ok(Outcome { answers, term_counts, vectors_read: vectors_read as u64 })
     }
 
     pub fn check_wanted(&self) -> Result<()> {
@@ -275,10 +282,14 @@ impl Job {
     }
 
     pub fn count_scanned(&self, slice: &Slice, matches: u64) {
-        if matches > 0 {
-            self.matches[self.shards.owner(slice.segment)].fetch_add(matches, Relaxed);
-        }
+        self.count_matches_in(slice.segment, matches);
         self.scanned.fetch_add(slice.documents.into(), Relaxed);
+    }
+
+    fn count_matches_in(&self, segment: u32, matches: u64) {
+        if matches > 0 {
+            self.matches[self.shards.owner(segment)].fetch_add(matches, Relaxed);
+        }
     }
 
     pub fn report_progress(&self) {
@@ -314,13 +325,14 @@ impl Job {
     fn work(&self) -> Result<Next> {
         self.check_wanted()?;
         if self.plan.get().is_none() {
-            let passing = match self.prepare()? {
+            let mut passing = match self.prepare()? {
                 Progress::Turns(turns) => return Ok(Next::Turns(turns)),
                 Progress::Done(passing) => passing,
             };
             if let Some(confirming) = Confirming::new(&passing) {
                 assert!(self.confirming.set(confirming).is_ok(), "one turn ends the filtering");
             }
+            self.keep_aside(self.set_copies_aside(&mut passing)?);
             let is_wide = |documents| self.is_crowded && self.may_share(documents);
             let mut plan = Plan::new(&self.shards, &self.query, &self.settings, passing, is_wide)?;
             self.best_texts.get().into_iter().for_each(|texts| texts.deal_to(&mut plan.slices));
@@ -336,6 +348,7 @@ impl Job {
             // This is set before the plan, since a turn that was queued for the filter may begin at any time.
             self.next_slice.store(if is_shared { plan.slices.len() } else { 0 }, Relaxed);
             assert!(self.plan.set(plan).is_ok(), "one turn ends the filtering");
+            self.start_round_if_no_slices();
             if is_shared {
                 // Among short requests, it would lead a thin pass while older ones of its kind still read their vectors.
                 if self.plan().documents.min(self.query.limit.into()) >= LEAST_LONG_HITS {
@@ -380,13 +393,15 @@ impl Job {
         if let Some(search) = self.best_text_search.get() {
             return search.take_turn(self);
         }
-        let at_once = self.shards.in_one_cluster(self.query.filter.as_ref()).filter(|_| !self.is_sorted());
-        let progress = match at_once {
-            Some(sets) => {
-                let passing = |set: &DocSet| Passing { documents: set.clone(), unconfirmed: None };
-                Progress::Done(sets.iter().map(passing).collect())
-            }
-            None => self.filtering.take_turn()?,
+        let paused = self.paused_copy_scan.lock().take();
+        let progress = match paused {
+            Some(scan) => scan.take_turn(self)?,
+            None => match self.filter()? {
+                Progress::Done(passing) if self.has_vector() => {
+                    CopyScan::new(self, passing)?.take_turn(self)?
+                }
+                progress => progress,
+            },
         };
         match (progress, &self.query.ranking) {
             (Progress::Done(passing), Ranking::Sum { .. }) => {
@@ -394,6 +409,15 @@ impl Job {
                 self.best_text_search.get_or_init(search).take_turn(self)
             }
             (progress, _) => Ok(progress),
+        }
+    }
+
+    fn filter(&self) -> Result<Progress> {
+        let at_once = self.shards.in_one_cluster(self.query.filter.as_ref()).filter(|_| !self.is_sorted());
+        let passing = |set: &DocSet| Passing { documents: set.clone(), unconfirmed: None };
+        match at_once {
+            Some(sets) => Ok(Progress::Done(sets.iter().map(passing).collect())),
+            None => self.filtering.take_turn(),
         }
     }
 

@@ -6,7 +6,8 @@
 //! - when too many wait, as with a million duplicates;
 //! - after the sweep, those that seem to pass the advisor's cutoff although their bounds leave that in doubt. Their
 //!   exact scores make the last cutoff a close one, and the job may then wait for that;
-//! - at the end, until none can reach the cutoff. Then what too high a speculative cutoff left out is swept again.
+//! - at the end, until none can reach the cutoff. Then what too high a speculative cutoff left out is swept again, and so are
+//!   any copies that were set aside and may reach the cutoff.
 //!
 //! A round is read block by block, by any number of threads, and ends before the next.
 
@@ -14,6 +15,7 @@ use tideline_model::{RankKey, Ranking, Result, Score, score};
 
 use super::Job;
 use super::collector::Collector;
+use super::copies::Aside;
 use super::sweep::sweep;
 use crate::plan::Slice;
 use crate::shortlist::{Shortlist, Survivor};
@@ -55,13 +57,15 @@ pub struct RescoreQueue {
     parked_parts: usize,
     /// Slices whose survivors came while too many were waiting for the disk. They are swept again at the end.
     put_off: Vec<Slice>,
+    /// Copies that are in no slice. At the end, those that may reach the cutoff are put off.
+    aside: Vec<Aside>,
     /// The number of survivors in all rounds so far.
     taken: usize,
 }
 
 impl RescoreQueue {
     pub fn new(limit: u32) -> Self {
-        let (due, missed, readers, parked_parts, put_off, taken) = Default::default();
+        let (due, missed, readers, parked_parts, put_off, aside, taken) = Default::default();
         let waiting = Shortlist::new(limit, f32::NEG_INFINITY);
         let speculation = Speculation::new(limit);
         let limit = limit as usize;
@@ -75,6 +79,7 @@ impl RescoreQueue {
             readers,
             parked_parts,
             put_off,
+            aside,
             taken,
         }
     }
@@ -108,6 +113,7 @@ impl RescoreQueue {
     pub fn is_settled(&self) -> bool {
         self.waiting.is_empty()
             && self.put_off.is_empty()
+            && self.aside.is_empty()
             && self.turns_due() + self.readers == 0
             && !self.speculation.has_unproven_slices()
     }
@@ -121,7 +127,7 @@ impl RescoreQueue {
         if self.readers + self.turns_due() > 0 {
             return false;
         }
-        if self.stage == Stage::Sweeping && job.share_scanned() == 1.0 {
+        if self.stage == Stage::Sweeping && (job.share_scanned() == 1.0 || job.plan().slices.is_empty()) {
             self.stage = Stage::ReadingDoubtful;
             self.take_doubtful(job);
         }
@@ -135,6 +141,10 @@ impl RescoreQueue {
         }
         if self.stage == Stage::ReadingRest && self.due.is_empty() {
             self.missed = self.speculation.take_missed(self.waiting.threshold(), &job.plan().slices);
+            if self.missed.is_empty() && !self.aside.is_empty() {
+                let aside = std::mem::take(&mut self.aside);
+                self.put_off.extend(job.slices_that_may_reach(aside, self.waiting.threshold()));
+            }
             self.missed
                 .extend(self.put_off.drain(self.put_off.len().saturating_sub(PUT_OFF_SLICES_A_ROUND)..));
         }
@@ -226,7 +236,7 @@ impl Job {
     }
 
     pub(super) fn expected_hits(&self, slice: &Slice) -> f64 {
-        f64::from(self.query.limit) * f64::from(slice.documents) / self.plan().documents as f64
+        f64::from(self.query.limit) * f64::from(slice.documents) / self.plan().documents.max(1) as f64
     }
 
     /// Takes a slice's survivors. Returns whether the caller must now see to it that the job gets a
@@ -250,6 +260,37 @@ impl Job {
             while self.rescore_some()?.is_some() && self.rescore_queue.lock().is_overfull() {}
         }
         Ok(started || is_overfull)
+    }
+
+    /// Takes survivors of one segment that are in no slice, before the job has its plan. They are no fair sample, so
+    /// nothing is predicted from them.
+    pub(super) fn shortlist_unswept(&self, new: Shortlist) -> Result<()> {
+        self.rescore_queue.lock().accept(self, new)
+    }
+
+    /// The highest threshold that the floor covers, unless too many survivors are waiting.
+    pub(super) fn threshold_unless_overfull(&self) -> Option<f32> {
+        let mut rescore_queue = self.rescore_queue.lock();
+        rescore_queue.waiting.tighten_fully();
+        rescore_queue.waiting.raise(threshold_of(self.tightest_cutoff()));
+        (!rescore_queue.is_overfull()).then(|| rescore_queue.waiting.threshold())
+    }
+
+    /// Must be called before the plan is set.
+    pub(super) fn keep_aside(&self, aside: Vec<Aside>) {
+        if !aside.is_empty() {
+            self.rescore_queue.lock().aside = aside;
+        }
+    }
+
+    /// Otherwise the last slice starts the first round.
+    pub(super) fn start_round_if_no_slices(&self) {
+        if self.plan().slices.is_empty() {
+            let mut rescore_queue = self.rescore_queue.lock();
+            if !rescore_queue.is_settled() {
+                rescore_queue.start_round(self);
+            }
+        }
     }
 
     /// Does a part of the round, if one is due, and returns the cost in documents scanned.

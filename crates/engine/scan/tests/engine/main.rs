@@ -1,5 +1,6 @@
 mod against_reference;
 mod cold;
+mod copies;
 mod deep;
 mod matching;
 mod odd_vectors;

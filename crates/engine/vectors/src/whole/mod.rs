@@ -8,6 +8,7 @@
 //! | codes    | v × width      | a row after another; a byte is the code plus 128       |
 //! | measures | v × 20         | five `f32` for each row: see [`Measures`]              |
 
+mod along;
 mod bound;
 mod sweep;
 
@@ -17,6 +18,7 @@ use bytemuck::{Pod, Zeroable};
 use tideline_kernels::{Isa, prefetch_whole};
 use tideline_model::Result;
 
+pub use along::CodesAlong;
 pub use bound::CodedQuery;
 pub use sweep::{Request, UpperBounds};
 

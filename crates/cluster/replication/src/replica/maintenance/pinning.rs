@@ -129,7 +129,7 @@ impl Replicas {
                 refused_bytes = (!fits).then_some(bytes);
                 fits
             });
-            (wanted, charge, refused_bytes, index.late_plane_bytes() > 0)
+            (wanted, charge, refused_bytes, index.pinned_bytes() > 0)
         };
         let (wanted, charge, refused_bytes, has_planes) = self.env.blocking(pin).await;
         if charge.bytes() > 0 {
@@ -172,7 +172,7 @@ impl Borrowers {
 
     fn bytes(&self) -> u64 {
         let all = self.0.lock().clone();
-        all.iter().filter_map(|replica| Some(replica.upgrade()?.index()?.late_plane_bytes())).sum()
+        all.iter().filter_map(|replica| Some(replica.upgrade()?.index()?.pinned_bytes())).sum()
     }
 
     /// Unpins all planes, and returns whether there may have been any.

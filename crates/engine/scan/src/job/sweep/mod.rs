@@ -135,6 +135,31 @@ pub fn wanted_in(block: &Block, slice: &Slice) -> Vec<u64> {
 }
 
 impl Job {
+    /// Takes a matching document, once, with its text score and the close bounds of its vector's.
+    #[inline(always)]
+    pub(super) fn list(
+        &self,
+        (segment, ordinal): (u32, u32),
+        text: Score,
+        [lower, upper]: [f32; 2],
+        shortlist: &mut Shortlist,
+    ) {
+        let mut lower = self.blend(text, lower);
+        let upper = self.blend(text, upper);
+        if upper.value() < shortlist.threshold() {
+            return;
+        }
+        if let Some(after) = &self.query.after {
+            let is_paged_past = |score| reaches(after, score, || self.segments().id(segment, ordinal));
+            if is_paged_past(lower) {
+                return;
+            } else if is_paged_past(upper) {
+                lower = Score::new(f32::NEG_INFINITY);
+            }
+        }
+        shortlist.push(Survivor { lower: lower.value(), upper: upper.value(), text, segment, ordinal });
+    }
+
     /// Whether its query needs planes that are not in memory.
     pub(super) fn may_stream(&self) -> bool {
         let mut codes = self.segments().iter().filter_map(SegmentView::codes);
@@ -204,27 +229,9 @@ impl<'a> SweepQuery<'a> {
         SweepOutput { shortlist, sum, earlier: 0, held: None }
     }
 
-    /// Takes a matching document, once, with its text score and the close bounds of its vector's.
     #[inline(always)]
-    fn list(&self, ordinal: u32, text: Score, [lower, upper]: [f32; 2], shortlist: &mut Shortlist) {
-        let mut lower = self.job.blend(text, lower);
-        let upper = self.job.blend(text, upper);
-        if upper.value() < shortlist.threshold() {
-            return;
-        }
-        if let Some(after) = &self.job.query.after {
-            let is_paged_past =
-                |score| reaches(after, score, || self.job.segments().id(self.slice.segment, ordinal));
-            if is_paged_past(lower) {
-                return;
-            } else if is_paged_past(upper) {
-                lower = Score::new(f32::NEG_INFINITY);
-            }
-        }
-        let lower = lower.value();
-        let upper = upper.value();
-        let segment = self.slice.segment;
-        shortlist.push(Survivor { lower, upper, text, segment, ordinal });
+    fn list(&self, ordinal: u32, text: Score, bounds: [f32; 2], shortlist: &mut Shortlist) {
+        self.job.list((self.slice.segment, ordinal), text, bounds, shortlist);
     }
 
     /// Completes the shortlist. For a weighted sum, that means looking up the text of what the sweep has kept.
