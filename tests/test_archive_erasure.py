@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from archive_reader import newest_record
-from known_issues import KNOWN_ISSUE, promise
+from known_issues import promise
 from test_archive_ahead import go_back, restart
 from test_archives import Case
 from test_archives_that_change import lone_node, new_recipient  # noqa: F401
@@ -247,7 +247,6 @@ def test_a_drop_waits_for_the_backup_of_a_purge(cluster, way_out):
     assert (case.found(), "secret" in case.archived_text()) == ("not_found", way_out != "a backup")
 
 
-@KNOWN_ISSUE
 def test_a_drop_leaves_purged_content_in_no_archive(cluster):
     case = Case(cluster)
     case.write("a", "secret")

@@ -90,7 +90,6 @@ def test_an_older_manifest_in_the_place_of_the_stub_does_not_count(previous, tmp
         assert Case(other, case.name).found() == ["a", "b"]
 
 
-@KNOWN_ISSUE
 @pytest.mark.parametrize("past", ["a restore", "a failed backup"])
 def test_a_drop_waits_for_a_backup_that_has_erased_the_purge(tmp_path, past):
     with Cluster(tmp_path / "cluster", 1) as cluster:

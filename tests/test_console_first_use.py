@@ -175,3 +175,38 @@ def test_a_load_file_changes_no_carriage_return_of_a_value_unasked(visit, cluste
     page.click("#export")
     page.uncheck("#export-fields [value=title]")
     assert "c®d" in Path(downloaded(page, "#export-dat", ".dat")).read_text()
+
+
+def test_a_second_try_of_tag_all_undoes_no_later_mark(visit, cluster):  # noqa: F811
+    cases = column(cluster, "privileged", "boolean", None, None)
+    page = visit(cluster, cases)
+    page.route("**/patch", lambda it: it.abort())
+    page.click("#tag-all")
+    page.select_option("#tag-change", "Set privileged to no")
+    with page.expect_event("requestfailed"):
+        page.click("#tag-dialog button.primary")
+    page.unroute("**/patch")
+    cases.write(patch=[{"id": "a", "set": {"privileged": True}}])
+    with page.expect_response("**/patch"):
+        page.click("#tag-dialog button.primary")
+    expect(page.locator("#tag-dialog")).to_contain_text("search again and make it anew")
+    assert cases.document("a").attributes == {"privileged": True}
+
+
+def test_a_mark_goes_into_no_new_collection_of_the_same_name(visit, cluster):  # noqa: F811
+    cases = column(cluster, "privileged", "boolean", None)
+    page = visit(cluster, cases)
+    expect(page.locator(FLAG)).to_be_visible()
+
+    def replace_the_collection_first(route):
+        cluster.client().drop_collection(cases.name)
+        cluster.client().create_collection(cases.name, attributes={"privileged": "boolean"}).write(
+            [{"id": "a"}]
+        )
+        route.continue_()
+
+    page.route("**/write", replace_the_collection_first, times=1)
+    with page.expect_response("**/write"):
+        page.select_option(FLAG, "no")
+    expect(page.locator("#save-again")).to_be_visible()
+    assert cluster.client().collection(cases.name).document("a").attributes == {}

@@ -120,7 +120,9 @@ def test_a_mark_that_was_taken_back_keeps_no_family_back_after_an_overlay(cluste
     promise(sorted(left) == ["a", "b"], left)
 
 
-@pytest.mark.parametrize("tag", ["Privileged", "Privileged 2nd pass"], ids=["control", "digit"])
+@pytest.mark.parametrize(
+    "tag", ["Privileged", "Privileged 2nd pass", "Priv2", "AC-2", "priv_2026-01-10_1200"]
+)
 def test_a_tag_of_privilege_in_thread_links_stops_an_export(cluster, tag):
     cases, [id] = imported(cluster, "From: a@x.com\nReferences: <a@x> <b@x>\n\nThe secret\n")
     cases.write(patch=[{"id": id, "add": {"thread_links": [tag]}}])
@@ -133,6 +135,24 @@ def test_families_can_be_withheld_in_a_matter_that_has_none(cluster, family):
     cases.write([{"id": "x", "matter": "bolt", "privileged": True}, {"id": "y", "matter": "bolt"} | family])
     left = handed_over(cluster, cases, "--scope=bolt", "--withhold-families=privileged=true")
     promise(list(left) == ["y"], "the export was refused")
+
+
+def test_a_message_id_without_a_host_in_thread_links_is_no_tag(cluster):
+    cases, [id] = imported(cluster, "From: a@x.com\nReferences: <a@x> <ac31f0927e6b4d58>\n\nLunch\n")
+    assert cases.document(id).attributes["thread_links"] and list(handed_over(cluster, cases)) == [id]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [["Yes", "Yes", "No"], ["VOL1", "VOL2"] * 100, pytest.param(["VOL1"] * 3, marks=KNOWN_ISSUE)],
+    ids=["a coding", "large volumes", "a small volume"],
+)
+def test_loose_files_that_share_a_keyword_are_no_family(cluster, values):
+    kinds = {"family": "keyword", "batch": "keyword", "privileged": "boolean"}
+    cases = cluster.client().create_collection(Importer(cluster).name, attributes=kinds)
+    cases.write({"id": f"d{at}", "batch": it, "privileged": at == 0} for at, it in enumerate(values))
+    left = handed_over(cluster, cases, "--withhold-families=privileged=true", "--not-privileged=batch")
+    promise(len(left) == len(values) - 1, "the export was refused")
 
 
 def test_loose_files_of_one_custodian_are_no_family(cluster):
@@ -181,13 +201,25 @@ def test_the_family_of_a_message_that_was_marked_and_moved_at_once_can_be_withhe
     assert list(handed_over(cluster, cases, *FIND, "--released=a")) == ["b"]
 
 
-@KNOWN_ISSUE
 def test_a_write_that_marks_a_message_and_moves_it_out_of_a_keys_scopes_keeps_its_family_back(cluster):
     cases = volume(cluster)
     key = cluster.new_key(cases.name, role="read", collections=[cases.name], scopes=["acme"])
     assert list(handed_over(cluster, cases, *FIND, f"--key={key}")) == ["b"]
     cases.upload([{"id": "a", "matter": "quarantine", "privileged": True}], replace=True, move=True)
     promise(not (left := handed_over(cluster, cases, *FIND, f"--key={key}")), left)
+
+
+def test_a_key_is_told_nothing_of_the_marks_of_a_relative_that_has_left_its_scopes(cluster):
+    said = []
+    for is_marked in [False, True]:
+        cases = volume(cluster)
+        key = "--key=" + cluster.new_key(cases.name, role="read", collections=[cases.name], scopes=["acme"])
+        cases.upload([{"id": "a", "matter": "bolt", "privileged": is_marked}], replace=True, move=True)
+        said.append(refusal(cluster, cases, *FIND, key))
+        assert list(handed_over(cluster, cases, *FIND, key, "--released=a")) == ["b"]
+        withheld = ["--scope=acme", "--withhold-families=privileged=true", "--allow-absent-values"]
+        assert list(handed_over(cluster, cases, *withheld, key)) == ["c"]
+    assert said[0] == said[1] and "--released 'a'" in said[0]
 
 
 @KNOWN_ISSUE

@@ -36,6 +36,24 @@ def test_a_persons_own_tag_does_not_keep_a_privileged_document_readable(own_firm
     assert answer.status_code == 400
 
 
+@pytest.mark.parametrize("end", ["revoked", "narrowed", "set twice more"])
+@pytest.mark.parametrize("has_tagged", [True, False])
+def test_a_tag_from_a_grant_that_has_ended_keeps_no_privileged_document_readable(own_firm, end, has_tagged):  # noqa: F811
+    cluster, provider = own_firm
+    mail, admin = make_mail(cluster), cluster.client()
+    admin.set_grant("first", **FIRST_LEVEL)
+    if has_tagged:
+        tag_and_mark(mail, cluster.client(key=provider.token("first", "second")))
+    if end == "revoked":
+        admin.revoke_grant("first")
+    for weight in range(1, {"revoked": 1, "narrowed": 2}.get(end, 3)):
+        admin.set_grant("first", role="read", filter=UNMARKED, weight=weight)
+    if has_tagged:
+        with pytest.raises(tideline.Conflict, match='earlier grant.*"tags".*receives_from'):
+            admin.set_grant("second", role="read", filter=HOT)
+    admin.set_grant("second", role="read", filter=HOT, receives_from=["first"] * has_tagged)
+
+
 def test_only_a_pair_that_can_hand_a_document_over_is_refused(own_firm):  # noqa: F811
     admin = own_firm[0].client()
     make_mail(own_firm[0])

@@ -206,13 +206,26 @@ def test_a_purge_is_not_forgotten(cluster, event):
     assert [count(cases, it) for it in ["secret", "fresh"]] == [0, 2 * len(FORMS)]
 
 
-@KNOWN_ISSUE
 def test_a_purged_message_without_a_message_id_stays_out_in_other_bytes_from_another_file(cluster):
     into, content = Importer(cluster), "From: a@x.com\nSubject: Advice\n\nThe secret\n"
     into.read("lay.eml", content)
     purge(cluster, cluster.client().collection(into.name))
     found = into.read("ken.eml", f"Received: by host\n{content}", ASIDE)
-    promise(not found, "its purge has left nothing but a hash of its old bytes")
+    assert not found
+
+
+@KNOWN_ISSUE
+def test_mail_that_0_9_purged_stays_out_in_other_bytes_from_another_file(tmp_path, previous):
+    with Cluster(tmp_path / "cluster", nodes=1, program=previous) as cluster:
+        content = "From: a@x.com\nMessage-ID: <advice@x>\n\nThe secret\n"
+        cases = cluster.client().create_collection("cases", attributes={"message_id": "keyword"})
+        cases.write([{"id": "M-" + "0" * 36, "text": "The secret", "message_id": "advice@x"}])
+        purge(cluster, cases)
+        eventually("the erasure", lambda: not cases.describe()["erasing"])
+        cluster.install(0, PROGRAM)
+        cluster.wait_until_ready()
+        cluster.run("import", "cases", save("ken.eml", content), "--create", ASIDE)
+        promise(not texts(cases), "its purge has left nothing but a hash of its old bytes")
 
 
 @pytest.mark.parametrize("limit", [{"scopes": ["ken"]}, {"filter": {"eq": {"custodian": "ken"}}}], ids=str)

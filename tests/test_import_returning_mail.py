@@ -2,7 +2,7 @@
 
 import pytest
 
-from known_issues import KNOWN_ISSUE, promise
+from known_issues import promise
 from support import PROGRAM, TIMEOUT_S, Cluster
 from test_import_again import new_key
 from test_import_changed_mailboxes import ASIDE
@@ -15,10 +15,6 @@ from test_sign_on import mark
 from test_waivers import purge
 
 KEN = "--set=custodian=ken"
-
-
-def known(*values):
-    return pytest.param(*values, marks=KNOWN_ISSUE)
 
 
 def imported(cluster, content=None, *flags, file="lay.eml"):
@@ -47,9 +43,7 @@ def test_no_replacing_load_writes_purged_mail_over_its_slip_sheet(cluster, load,
     promise(not texts(cases, text="secret"), texts(cases))
 
 
-@pytest.mark.parametrize(
-    "fate", ["control", *map(known, ["slip sheet", "deleted", "moved"]), "one more attachment"]
-)
+@pytest.mark.parametrize("fate", ["control", "slip sheet", "deleted", "moved", "one more attachment"])
 def test_a_purged_attachment_stays_out_whatever_became_of_its_message(cluster, fate):
     cases, [parent, attachment] = imported(
         cluster, None, ACME, "--cluster-by=matter", "--kind=matter=keyword"
@@ -170,8 +164,7 @@ def test_the_other_attachments_of_another_form_come_in(cluster, order):
     cases.write([original | {"id": ids[2], "text": "Withheld"}])
     cluster.run("import", cases.name, save("ken.eml", with_attachments(order, "Received: x\n")), KEN, ASIDE)
     assert not texts(cases, text="secret") and len(texts(cases, text="attached")) == 2
-    # What has the purged one's number stays out in any case.
-    assert len(rejects()) == (1 if order == "secret price" else 2)
+    assert len(rejects()) == 1 and len(texts(cases, text="price")) == 2
 
 
 def test_a_forward_keeps_its_own_attachments(cluster):
@@ -184,7 +177,6 @@ def test_a_forward_keeps_its_own_attachments(cluster):
     assert not texts(cases, text="secret") and len(texts(cases, text="price")) == 3 and len(rejects()) == 2
 
 
-@KNOWN_ISSUE
 def test_an_attachment_that_was_purged_alone_stays_out_of_a_forward(cluster):
     cases, [_, attachment] = imported(cluster)
     purge(cases, attachment)
@@ -193,7 +185,7 @@ def test_an_attachment_that_was_purged_alone_stays_out_of_a_forward(cluster):
     promise(not texts(cases, text="attached"), texts(cases))
 
 
-@pytest.mark.parametrize("is_filtered", [False, known(True)])
+@pytest.mark.parametrize("is_filtered", [False, True])
 def test_a_load_file_brings_no_purged_message_id_back_by_any_key(cluster, is_filtered):
     cases, ids = imported(cluster)
     cases.add_attributes({"privileged": "boolean"})

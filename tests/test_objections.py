@@ -132,7 +132,8 @@ class Family:
                 return True
         for state, at, next in self.ends(name):
             is_recoded = at < step and next and replace(next, version=state.version, privileged=True) == state
-            if state.privileged and is_member(state) and not is_recoded:
+            has_left_sight = at < step and next and next.matter != "acme" and not sees_all
+            if is_member(state) and (has_left_sight or state.privileged and not is_recoded):
                 return True
         return False
 

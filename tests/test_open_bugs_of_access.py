@@ -1,36 +1,40 @@
 """Leaks that are still open."""
 
 import subprocess
-from base64 import b64decode
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
-from hashlib import sha256
 
 import pytest
-from blake3 import blake3
 from cryptography import x509
 
 import tideline
 from archive_reader import H, plain_bytes
 from known_issues import KNOWN_ISSUE, promise
+from providers import StandIn
 from support import PROGRAM, TIMEOUT_S, Cluster
 from test_archives import Case
 from test_hand_overs import HOT, tag_and_mark
-from test_sign_on import FIRST_LEVEL, make_mail, own_firm, send  # noqa: F401
+from test_sign_on import FIRST_LEVEL, make_mail, send
 
 
 @KNOWN_ISSUE
-def test_a_tag_from_a_group_that_was_revoked_keeps_no_privileged_document_readable(own_firm):  # noqa: F811
-    cluster, provider = own_firm
-    mail, admin = make_mail(cluster), cluster.client()
-    admin.set_grant("first", **FIRST_LEVEL)
-    ada = cluster.client(key=provider.token("first", "second"))
-    tag_and_mark(mail, ada)
-    admin.revoke_grant("first")
-    try:
-        admin.set_grant("second", role="read", filter=HOT)
-        promise(ada.collection("mail").search(text="memo").hits == [])
-    except (tideline.Conflict, tideline.Forbidden):
-        pass
+def test_a_tag_from_a_group_that_0_9_revoked_keeps_no_privileged_document_readable(
+    previous, tmp_path, monkeypatch
+):
+    with StandIn() as provider:
+        monkeypatch.setenv("TIDELINE_OIDC_ISSUER", provider.url)
+        monkeypatch.setenv("TIDELINE_OIDC_AUDIENCES", "tideline")
+        with Cluster(tmp_path / "cluster", nodes=1, program=previous) as cluster:
+            mail, admin = make_mail(cluster), cluster.client()
+            admin.set_grant("first", **FIRST_LEVEL)
+            ada = cluster.client(key=provider.token("first", "second"))
+            tag_and_mark(mail, ada)
+            admin.revoke_grant("first")
+            cluster.install(0, PROGRAM)
+            cluster.wait_until_ready()
+            with suppress(tideline.Conflict, tideline.Forbidden):
+                admin.set_grant("second", role="read", filter=HOT)
+                promise(ada.collection("mail").search(text="memo").hits == [])
 
 
 @KNOWN_ISSUE
@@ -43,24 +47,6 @@ def test_a_confined_key_cannot_tell_a_hidden_id_from_a_free_one(cluster):
     free, hidden = (send(cluster, key, route, body).status_code for body in bodies)
     assert free == 200
     promise(hidden == free)
-
-
-@KNOWN_ISSUE
-def test_an_archive_confirms_no_guess_at_a_purged_document_of_a_scope(cluster):
-    case = Case(cluster, cluster_by="matter", attributes={"matter": "keyword"})
-    case.ok(
-        "POST", "/write", {"upsert": [{"id": "a", "text": "settle at 5", "attributes": {"matter": "m1"}}]}
-    )
-    case.purge("a")
-    case.backup()
-    archived = b"".join(plain_bytes(it.read_bytes()) for it in case.runs())
-    content = archived.partition(b"\5\1a")[2][:32]
-    chains = b64decode(next(case.folder.glob("scope-chains-*")).read_bytes())
-    secret = chains.partition(b"secret\xc4\x20")[2][:32]
-    assert content and secret
-    salts = blake3(b"f" + H("upsert", "a", content), key=secret).digest(48)
-    fields = [salts[:16] + b"settle at 5", salts[16:32] + bytes(4), salts[32:] + b"km1"]
-    promise(sha256(b"".join(sha256(it).digest() for it in fields)).digest() not in archived)
 
 
 @KNOWN_ISSUE

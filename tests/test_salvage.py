@@ -11,7 +11,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from known_issues import KNOWN_ISSUE, promise
 from support import PROGRAM, ROOT, SCHEMA, Cluster, corpus, eventually
 
 ATTRIBUTES = SCHEMA["attributes"] | {"tags": "keywords", "sent": "date", "subject": "text"}
@@ -292,13 +291,13 @@ def test_a_running_node_is_not_removed_while_it_keeps_quarantined_files(keeping)
     eventually("the removal", lambda: cluster.spawn("cluster", "remove", "n4").wait() == 0)
 
 
-@KNOWN_ISSUE
 def test_a_node_that_is_down_is_not_removed_while_it_keeps_quarantined_files(keeping):
     cluster, kept = keeping
     cluster.stop(3)
     nodes = lambda: json.loads(cluster.run("status", "--json"))["nodes"]  # noqa: E731
     eventually("its silence", lambda: not any(it["name"] == "n4" and it["alive"] for it in nodes()))
-    promise(cluster.spawn("cluster", "remove", "n4").wait() != 0 or not kept.exists())
+    assert "--disk-is-gone" in cluster.refuse("cluster", "remove", "n4") and kept.exists()
+    cluster.run("cluster", "remove", "n4", "--disk-is-gone")
 
 
 def test_a_force_ends_or_is_refused_if_only_a_former_voter_has_a_log(tmp_path):

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{DocId, MailMessage, MailObjection, Snapshot};
+use tideline_model::{Date, DocId, Envelope, MailMessage, MailObjection, Snapshot};
 use utoipa::ToSchema;
 
 use crate::DocumentBody;
@@ -63,6 +63,22 @@ pub enum Removal {
 pub struct MessageBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message_id: Option<String>,
+    /// This and the next two stand in for a Message-ID that the message or its copy lacks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
+    /// In milliseconds since 1970.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<i64>)]
+    pub sent: Option<Date>,
+    /// The characters of its body, without blanks.
+    pub length: usize,
+    /// The attached message that this record lies in.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub holder: Option<DocId>,
+    /// Whether the record's text is the whole saved message.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_saved: bool,
     /// The ids of other forms of the message.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
@@ -76,8 +92,46 @@ pub struct MessageBody {
 }
 
 impl From<MessageBody> for MailMessage {
-    fn from(MessageBody { message_id, copies, may_have_changed, has_uncertain_ends }: MessageBody) -> Self {
-        Self { message_id, copies, may_have_changed, has_uncertain_ends }
+    fn from(body: MessageBody) -> Self {
+        let MessageBody {
+            message_id,
+            from,
+            sent,
+            length,
+            holder,
+            is_saved,
+            copies,
+            may_have_changed,
+            has_uncertain_ends,
+        } = body;
+        let envelope = from.map(|from| Envelope { from, sent, length });
+        Self { message_id, envelope, holder, is_saved, copies, may_have_changed, has_uncertain_ends }
+    }
+}
+
+impl From<MailMessage> for MessageBody {
+    fn from(message: MailMessage) -> Self {
+        let MailMessage {
+            message_id,
+            envelope,
+            holder,
+            is_saved,
+            copies,
+            may_have_changed,
+            has_uncertain_ends,
+        } = message;
+        let (from, sent, length) = envelope.map(|it| (Some(it.from), it.sent, it.length)).unwrap_or_default();
+        Self {
+            message_id,
+            from,
+            sent,
+            length,
+            holder,
+            is_saved,
+            copies,
+            may_have_changed,
+            has_uncertain_ends,
+        }
     }
 }
 

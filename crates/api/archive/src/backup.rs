@@ -32,7 +32,7 @@ use crate::manifest::{KEYS, ListedFile, MANIFEST, Manifest, Run, SCOPE_CHAINS};
 use crate::names::{add_uploads, are_copies, kind_of, last_write_in};
 use crate::outdated;
 use crate::ownership::Intent;
-use crate::plan::{Progress, plan, repeat};
+use crate::plan::{Progress, note_copy, plan, repeat};
 use crate::purge_pause::PurgePause;
 use crate::reader::{Misplaced, Reader};
 use crate::reading_key::ReadingKey;
@@ -41,7 +41,7 @@ use crate::sequel::{has_history_of, require_sequel};
 use crate::series::{Newest, Overtaken};
 use crate::standing::Wish;
 use crate::store::Archive;
-use crate::wire::{Plan, PurgesWait};
+use crate::wire::{CopyStage, Plan, PurgesWait};
 
 /// How many times a backup goes on to a newer seal, because it has copied an erasure whose purge
 /// came after its seal, or because the signing keys have changed since.
@@ -299,7 +299,11 @@ impl Backup<'_> {
         seal: &Seal,
         files: &BTreeMap<String, u64>,
     ) -> Result<()> {
-        let Copier { writer: RunWriter { archive, collection, .. }, draft_key, .. } = self.copier;
+        let Copier { nodes, writer: RunWriter { archive, collection, .. }, plan, draft_key, .. } =
+            self.copier;
+        let begun =
+            old.map_or((CopyStage::New, plan.last_write), |it| (CopyStage::Continued, it.seal().last_write));
+        note_copy(nodes, (collection, plan), archive, begun).await?;
         let saved = match files.contains_key(&draft_key.file_name()) {
             true => {
                 archive.get(collection, &draft_key.file_name()).await?.and_then(|it| draft_key.decode(&it))
@@ -377,10 +381,25 @@ impl Backup<'_> {
     }
 
     /// A collection that has been dropped or doesn't answer has none, since the backup is worth finishing all the same.
-    async fn has_purge_after(&self, seal: &Seal) -> bool {
+    async fn newest_plan(&self) -> Option<Plan> {
         let Copier { nodes, writer, plan: first, .. } = self.copier;
-        let now = plan(nodes, writer.collection, writer.archive).await;
-        now.is_ok_and(|now| now.history == first.history && now.last_purge > seal.last_write)
+        plan(nodes, writer.collection, writer.archive).await.ok().filter(|now| now.history == first.history)
+    }
+
+    async fn has_purge_after(&self, seal: &Seal) -> bool {
+        self.newest_plan().await.is_some_and(|now| now.last_purge > seal.last_write)
+    }
+
+    /// Tells the log which purges the archive now has, and returns whether there has been one since the seal.
+    async fn report_erasures(&self, manifest: &Manifest) -> bool {
+        let Copier { nodes, writer, plan: first, .. } = self.copier;
+        let Some(now) = self.newest_plan().await else { return false };
+        let owes_erasure = manifest.runs.iter().any(|run| run.owes_erasure);
+        let whole =
+            (CopyStage::Whole, if owes_erasure { first.last_purge } else { manifest.seal.last_write });
+        // Without the note, a drop waits for the next backup.
+        _ = note_copy(nodes, (writer.collection, &now), writer.archive, whole).await;
+        now.last_purge > manifest.seal.last_write
     }
 
     /// Copies all that the draft lacks, many runs at once. Returns whether a purge after the seal has erased some of it.
@@ -556,7 +575,7 @@ impl Backup<'_> {
         }
         Ok(BackupSummary {
             unerased: manifest.runs.iter().filter(|run| run.owes_erasure).count() as u64,
-            lacks_a_purge: self.has_purge_after(&manifest.seal).await,
+            lacks_a_purge: self.report_erasures(&manifest).await,
             undone_purge: plan.undone_purge,
             keeps_old_versions: had_content
                 && archive.keeps_old_versions(collection, &record.file_name(MANIFEST)).await?,

@@ -16,9 +16,9 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::batch::Batch;
 use crate::block::ChainHead;
 use crate::keys::{KeyCheck, KeyCounts};
-use crate::plan::{ATTEMPTS, Progress, plan};
+use crate::plan::{ATTEMPTS, Progress, note_copy, plan};
 use crate::reader::Reader;
-use crate::wire::{Intake, Plan};
+use crate::wire::{CopyStage, Intake, Plan};
 
 const LEAST_BATCH_WEIGHT: u64 = 8 << 20;
 /// The blocks at a batch's ends are read for its neighbours too, so it should have several of each partition.
@@ -55,6 +55,8 @@ pub(crate) async fn fill(
     progress: Progress,
 ) -> Result<Filled> {
     let plan = plan(nodes, &reader.seal().collection, &reader.archive).await?;
+    let whole = (CopyStage::Whole, reader.seal().last_write);
+    note_copy(nodes, (&reader.seal().collection, &plan), &reader.archive, whole).await?;
     let mut pipeline = Pipeline::new(nodes.clone(), reader.clone(), plan, progress);
     let keys = pipeline.send_all(key_check).await?;
     Ok(Filled {

@@ -6,9 +6,10 @@ use anyhow::Result;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tideline_client::{Client, CollectionBody, Failover, Failure};
+use tideline_model::Snapshot;
 
 use crate::store::Archive;
-use crate::wire::{Plan, PlanRequest, PurgesWait, RenewRequest, Renewed, Step};
+use crate::wire::{CopyNote, CopyStage, Plan, PlanRequest, PurgesWait, RenewRequest, Renewed, Step};
 
 pub const ATTEMPTS: usize = 40;
 
@@ -63,6 +64,32 @@ pub async fn ask_with_retries(
 pub async fn plan(nodes: &Failover, collection: &str, archive: &Archive) -> Result<Plan> {
     let reply = ask_with_retries(nodes, collection, "plan", &PlanRequest::new(archive.address()?)).await?;
     Ok(serde_json::from_slice(&reply)?)
+}
+
+/// Tells the log that the archive has the collection, with all purges up to `erased_through`, unless that would be no news.
+pub async fn note_copy(
+    nodes: &Failover,
+    (collection, plan): (&str, &Plan),
+    archive: &Archive,
+    (stage, erased_through): (CopyStage, Snapshot),
+) -> Result<()> {
+    let Some(copies) = &plan.copies else { return Ok(()) };
+    let id = archive.id().await?;
+    if copies
+        .iter()
+        .any(|(known, lacks_a_purge)| *known == id && !(*lacks_a_purge && stage == CopyStage::Whole))
+    {
+        return Ok(());
+    }
+    let copy = Some(CopyNote { history: plan.history.clone(), id, erased_through, stage });
+    ask_with_retries(
+        nodes,
+        collection,
+        "plan",
+        &PlanRequest { copy, ..PlanRequest::new(archive.address()?) },
+    )
+    .await?;
+    Ok(())
 }
 
 /// Sends a request that is not about one collection, until it is answered.

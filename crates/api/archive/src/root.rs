@@ -86,6 +86,14 @@ impl Archive {
         Root::decode(&self.newest(ROOT, ARCHIVE).await?)
     }
 
+    pub(crate) async fn id(&self) -> Result<Option<String>> {
+        match self.expected.get() {
+            Some(expected) => Ok(Some(expected.root.id.clone())),
+            // A damaged root stops no restore.
+            None => Ok(self.root().await.ok().flatten().map(|it| it.id)),
+        }
+    }
+
     /// Fails unless this is an archive that the cluster expects here, or the first. It must come before any change, and looks
     /// once until [`Self::afresh`]. Any `recipients` are those of the whole archive from now on.
     pub async fn expect(

@@ -34,6 +34,28 @@ pub struct PlanRequest {
     /// Has all nodes put off the collection's purges for some seconds, or go on with them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub purges_wait: Option<PurgesWait>,
+    /// For the log to remember. Only a node whose plan has `copies` takes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy: Option<CopyNote>,
+}
+
+/// Says that the archive has some of a collection.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CopyNote {
+    /// See [`Plan::history`].
+    pub history: String,
+    pub id: Option<String>,
+    /// It has nothing that a purge up to this write erases.
+    pub erased_through: Snapshot,
+    pub stage: CopyStage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CopyStage {
+    New,
+    Continued,
+    Whole,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,7 +72,7 @@ pub const WAIT_FOR_A_BACKUP: &str = "wait for a backup that they have kept overt
 
 impl PlanRequest {
     pub fn new(location: String) -> Self {
-        Self { release: Some(Version::V6), location, dropped: None, purges_wait: None }
+        Self { release: Some(Version::V6), location, dropped: None, purges_wait: None, copy: None }
     }
 }
 
@@ -96,6 +118,10 @@ pub struct Plan {
     /// Each has the hash chain after it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub intake: Option<[(Snapshot, String); 2]>,
+    /// The ids of the archives that the log knows to have the collection at this location, each with whether it lacks a purge.
+    /// It needs cluster version 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copies: Option<Vec<(Option<String>, bool)>>,
 }
 
 /// [`Plan::intake`], decoded.

@@ -28,6 +28,14 @@ impl Client {
         .await
     }
 
+    /// Like [`Self::remove_node`], even if the node is down and has kept quarantined files.
+    pub async fn remove_node_whose_disk_is_gone(&self, node: &str) -> Result<()> {
+        perform(
+            self.request(Method::DELETE, &["v1", "cluster", "nodes", node]).query(&[("disk_is_gone", true)]),
+        )
+        .await
+    }
+
     /// Reruns a search or a report.
     pub async fn rerun_any(&self, receipt: &Receipt) -> Result<RerunResponse> {
         self.rerun_as(receipt).await

@@ -33,7 +33,9 @@ function noteAnswer(sent, given) {
   if (isLater) position = given;
 }
 
-export const positionNow = () => position;
+// For the idempotency key of each write that has failed, the position of that try. A later try keeps it, so that the node
+// refuses to undo what has happened since.
+const failedAt = new Map();
 
 const RESENDS_IF_LATE = 3;
 // A node ends a search after this long, unless it names another deadline. One that is silent for longer still has hung.
@@ -44,7 +46,7 @@ const GRACE_MS = 30_000;
 export const within = (ms, signal) => AbortSignal.any([AbortSignal.timeout(ms), signal].filter(Boolean));
 
 // Throws an error with the API's `code` unless the node answers with a result.
-async function exchange(method, path, body, signal, resends = RESENDS_IF_LATE, asOf = position) {
+async function exchangeAsOf(asOf, method, path, body, signal) {
   const headers = { "content-type": "application/json", "tideline-position": asOf, ...(await credentials()) };
   const limit = within((body?.timeout_ms ?? NODES_DEADLINE_MS) + GRACE_MS, signal);
   const unanswered = () => {
@@ -59,12 +61,27 @@ async function exchange(method, path, body, signal, resends = RESENDS_IF_LATE, a
   if (response.ok) return { text, fingerprint: response.headers.get("tideline-fingerprint") };
   if (response.status === 401) dispatchEvent(new Event("unauthorized"));
   if (response.status === 401 && !headers.authorization) throw new Error("This cluster needs an API key, or a sign-in.");
-  const { message, code, position: newer } = errorIn(text) ?? { message: `A proxy or gateway answered in the node's place, with the status ${response.status}.` };
-  if (newer && resends > 0) {
-    if (!given) noteAnswer(headers["tideline-position"], String(newer));
-    return exchange(method, path, body, signal, resends - 1);
+  const { message, code, position: newer, dropped } = errorIn(text) ?? { message: `A proxy or gateway answered in the node's place, with the status ${response.status}.` };
+  if (newer && !given) noteAnswer(asOf, String(newer));
+  // The node's advice is for programs.
+  const said = newer ? message.replace(/If it is still wanted.*/s, "If it is still wanted, search again and make it anew.") : message;
+  throw Object.assign(new Error(said), { code, isOnlyOutdated: Boolean(newer) && code === "overloaded" && !dropped });
+}
+
+// Only the first try of a write with a key gets a newer position, since the page's may just be old.
+async function exchange(method, path, body, signal) {
+  const key = body?.idempotency_key;
+  for (let resends = 0; ; resends++) {
+    const asOf = failedAt.get(key) ?? position;
+    try {
+      return await exchangeAsOf(asOf, method, path, body, signal);
+    } catch (error) {
+      if (!key || failedAt.has(key)) throw error;
+      if (error.isOnlyOutdated && resends < RESENDS_IF_LATE) continue;
+      failedAt.set(key, asOf);
+      throw error;
+    }
   }
-  throw Object.assign(new Error(message), { code });
 }
 
 function errorIn(text) {
@@ -75,10 +92,6 @@ function errorIn(text) {
     return undefined;
   }
 }
-
-// Sends a change again as of the position at which it failed, if it has.
-export const postAsOf = (asOf, collection, route, body, signal) =>
-  exchange("POST", `${collectionPath(collection)}/${route}`, body, signal, asOf ? 0 : RESENDS_IF_LATE, asOf);
 
 export const send = async (...request) => (await exchange(...request)).text;
 

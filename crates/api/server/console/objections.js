@@ -128,7 +128,7 @@ function warningOfUnknown(objections, consent, withhold) {
 
 function warningOfRemoved(objections, consent, withhold) {
   const gone = distinct(objections, "holders");
-  const text = `This search finds relatives of ${plural(gone.length, "document")} that had a mark when deleted or replaced, or may have had one when purged, such as ${gone[0]}.`;
+  const text = `This search finds relatives of ${plural(gone.length, "document")} that had a mark when deleted or replaced, or may have had one when purged or moved out of your sight, such as ${gone[0]}.`;
   const choices = [...withhold("Withhold their families", "withhold", keyOfMarks({ name: "_id" }, distinct(objections, "ids"))), consent("Export those relatives")];
   return warning(`${text} An export stops at any of them, unless you choose:`, choices);
 }

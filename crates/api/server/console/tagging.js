@@ -1,6 +1,6 @@
 // Coding one document, or a whole result. Both are patches, so a colleague's tags on the same document survive.
 
-import { collectionPath, fetchDocument, positionNow, post, postAsOf, send, toJson, within } from "./api.js";
+import { collectionPath, fetchDocument, post, send, toJson, within } from "./api.js";
 import { button, byId, element, hint, openDialog, plural } from "./dom.js";
 import { caption, valueOf } from "./layout.js";
 import { forgetKeys, giveKeys, numberedTags, placeOf } from "./number-keys.js";
@@ -105,7 +105,7 @@ function latestOnly() {
 // to lift a newer mark.
 function savePatch(collection, id, decide, onSaved) {
   const key = newKey();
-  let change, subject, failedAt;
+  let change, subject;
   const write = async () => {
     if (!change) {
       change = await decide();
@@ -115,10 +115,7 @@ function savePatch(collection, id, decide, onSaved) {
       lastChanges.set(subject, key);
     }
     if (lastChanges.get(subject) !== key) return;
-    await postAsOf(failedAt, collection, "write", { patch: [{ id, ...change }], idempotency_key: key }, within(SAVE_WITHIN_MS)).catch((error) => {
-      failedAt ??= positionNow();
-      throw error;
-    });
+    await post(collection, "write", { patch: [{ id, ...change }], idempotency_key: key }, within(SAVE_WITHIN_MS));
     lastChanges.delete(subject);
   };
   return save(key, () => `The change to ${id}${change ? ` (${described(change)})` : ""}`, write, () => change && onSaved());

@@ -4,9 +4,25 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 use tideline_model::{Digest, Version};
-use tideline_state::{Command, Ticket};
+use tideline_state::{Command, Credential, Ticket};
 
+use crate::Log;
 use crate::context::Context;
+
+tokio::task_local! {
+    static CREDENTIALS: Vec<Credential>;
+}
+
+impl Log {
+    /// Runs a client's request. The log refuses whatever that commits once one of the credentials has been revoked. They need version 8.
+    pub fn on_behalf_of<F: Future>(
+        &self,
+        credentials: Vec<Credential>,
+        request: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        CREDENTIALS.scope(credentials, request)
+    }
+}
 
 #[derive(Default)]
 pub struct Tickets {
@@ -44,9 +60,11 @@ impl Tickets {
 impl Awaited<'_> {
     /// Wraps each command with its ticket.
     pub fn wrap(&self, commands: Vec<Command>, version: Version) -> Vec<Command> {
+        let by = CREDENTIALS.try_with(Vec::clone).unwrap_or_default();
         let wrap = |(number, command)| Command::Once {
             ticket: Ticket { number, ..self.first }.with_digest(digest(&command), version),
             command: Box::new(command),
+            by: by.clone(),
         };
         (self.first.number..).zip(commands).map(wrap).collect()
     }

@@ -326,7 +326,6 @@ impl Node {
         };
         let cluster_state = self.log.cluster_state();
         cluster_state.require_removable(node)?;
-        // A machine that is gone for good can delete nothing, and must still be removable.
         if cluster_state.node(node).is_some_and(|it| it.keeps_unexplained) && self.log.seems_alive(node) {
             let message = format!(
                 "node {name} keeps quarantined files, which no purge would reach any more: salvage what you need and \
@@ -356,6 +355,24 @@ impl Node {
         timeout(VOTE_TIMEOUT, have_left).await.map_err(|_| Error::new(ErrorCode::OutcomeUnknown, message))
     }
 
+    /// A node that is down may have been lost with its quarantined files, or not, and only the operator knows.
+    pub async fn require_no_silent_quarantine(&self, name: &str) -> Result<()> {
+        if self.log.is_dismissed() {
+            return Ok(());
+        }
+        let cluster_state = self.log.read_index().await?;
+        let mut keepers =
+            cluster_state.nodes().filter(|it| it.keeps_unexplained && !self.log.seems_alive(it.spec.id));
+        if !keepers.any(|it| it.spec.name == name) {
+            return Ok(());
+        }
+        let message = format!(
+            "node {name} is down, and keeps quarantined files, which no purge would reach any more. Start it and delete \
+             them. If its disk is lost or erased, give disk_is_gone, or --disk-is-gone"
+        );
+        Err(Error::new(ErrorCode::Conflict, message))
+    }
+
     /// Sets what a group of the identity provider may do, or with `None` takes that away.
     pub async fn set_grant(&self, group: impl Into<Dated<String>>, grant: Option<Grant>) -> Result<()> {
         let (Dated(group, sent), cluster_state) = (group.into(), self.log.read_index().await?);
@@ -366,6 +383,10 @@ impl Node {
         let others = Vec::from_iter(cluster_state.group_grants());
         cluster_state.check_hand_overs(&others, new.as_slice())?;
         cluster_state.check_hand_overs(new.as_slice(), &others)?;
+        let past = Vec::from_iter(cluster_state.past_writers());
+        cluster_state
+            .check_hand_overs(&past, new.as_slice())
+            .map_err(|it| it.within("under an earlier grant"))?;
         self.commit(Command::SetGrant { group: group.clone(), grant, seen }).await?;
         self.log.cluster_state().require_known_group(&group)
     }

@@ -7,7 +7,9 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tideline_model::{AttributeKind, Digest, Error, ErrorCode, Grant, GroupGrant, NodeId, Snapshot, Version};
+use tideline_model::{
+    AccessRole, AttributeKind, Digest, Error, ErrorCode, Grant, GroupGrant, NodeId, Snapshot, Version,
+};
 
 use crate::credentials::GroupRecord;
 use crate::{
@@ -18,6 +20,8 @@ use crate::{
 /// their names are kept.
 const MAX_KEYS: usize = 100_000;
 const MAX_GROUPS: usize = 100_000;
+/// For each group. Beyond it the earliest is forgotten.
+const MAX_PAST_WRITERS: usize = 64;
 
 impl ClusterState {
     /// Looks a key up by the hash of its secret. A revoked key gives `None`, just like an unknown one.
@@ -43,6 +47,13 @@ impl ClusterState {
     /// All groups' grants, in the order of their names.
     pub fn group_grants(&self) -> impl Iterator<Item = GroupGrant> {
         self.api_keys.groups.keys().filter_map(|group| self.group_grant(group))
+    }
+
+    /// The grants that have been revoked or replaced, and whose patches may still keep documents in another group's sight.
+    pub fn past_writers(&self) -> impl Iterator<Item = GroupGrant> {
+        self.api_keys.groups.iter().flat_map(|(group, record)| {
+            record.past_writers.iter().map(|grant| GroupGrant { group: group.clone(), grant: grant.clone() })
+        })
     }
 
     /// Runs [`GroupGrant::check_hand_over_from`] on each pair of a giver and a receiver. Below version 7 no admin could
@@ -113,9 +124,33 @@ impl ClusterState {
             _ => {}
         }
         let is_renewed = self.version >= Version::V7 && self.api_keys.groups.contains_key(group);
-        let record = GroupRecord { grant: grant.clone(), changed_at: at, is_renewed };
+        let past_writers = self.api_keys.groups.get(group).map(|it| self.writers_of(it)).unwrap_or_default();
+        let record = GroupRecord {
+            grant: grant.clone(),
+            changed_at: at,
+            is_renewed,
+            has_written: false,
+            past_writers,
+        };
         Arc::make_mut(&mut self.api_keys).groups.insert(group.into(), record);
         Ok(at)
+    }
+
+    /// A group's past writers, once its present grant has ended.
+    fn writers_of(&self, record: &GroupRecord) -> Vec<Arc<Grant>> {
+        let may_have_written = record.has_written || self.api_keys.upgraded_at > Some(record.changed_at);
+        let ended = record.grant.iter().filter(|it| may_have_written && it.access_filter.is_some());
+        let ended = ended.filter(|it| it.role > AccessRole::Read && !record.past_writers.contains(it));
+        let mut all = Vec::from_iter(record.past_writers.iter().chain(ended).cloned());
+        all.drain(..all.len().saturating_sub(MAX_PAST_WRITERS));
+        all
+    }
+
+    pub(crate) fn note_use_of_grant(&mut self, group: &str) {
+        if self.api_keys.groups.get(group).is_some_and(|it| !it.has_written) {
+            let groups = &mut Arc::make_mut(&mut self.api_keys).groups;
+            groups.get_mut(group).expect("it was just found").has_written = true;
+        }
     }
 
     pub fn succession(&self, key: ConfiguredKey) -> Succession {

@@ -235,6 +235,9 @@ pub enum Command {
     Once {
         ticket: Ticket,
         command: Box<Command>,
+        /// It is refused once one of these is revoked, however long its node has paused. This needs version 8.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        by: Vec<crate::Credential>,
     },
     /// Comes before the first command that a leader appends in its term.
     #[serde(rename = "BeginReign")]
@@ -248,6 +251,8 @@ pub enum Command {
     ScopeChains(CollectionId, ScopeCommand),
     /// Records that a location has this archive. This needs version 8.
     NoteArchive(crate::KnownArchive),
+    /// Records that an archive has some of this collection. This needs version 8.
+    NoteCopy(CollectionId, crate::ArchivedCopy, crate::CopyStage),
     /// Records that a node has sealed the collection at this write.
     NoteSeal(CollectionId, ChainLink),
     /// Lets a node delete its replica's files, which have no write after `through`, to be rid of purged documents.

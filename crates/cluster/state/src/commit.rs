@@ -76,13 +76,15 @@ pub enum TakeBack {
     Affirm(IdHashes),
 }
 
-/// What allows a write.
+/// What allows a change.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Credential {
     /// The API key with this hash.
     Key(Digest),
     /// This group's grant, as it was at this position.
     Grant(Arc<str>, Snapshot),
+    /// The root key with this hash.
+    Root(Digest),
 }
 
 /// What a write adds to its scopes' hash chains, and what that was worked out from.
@@ -105,6 +107,9 @@ pub struct ScopeLinks {
     /// Whether it has the links of scopes that were given up too, which programs before version 7 leave out.
     #[serde(default)]
     pub has_all_scopes: bool,
+    /// See [`tideline_model::scope_chain::ScopeKeys::own_salts_from`]. This needs version 8.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_own_salts: bool,
 }
 
 /// Describes one part of a write, and says which nodes have it on their disks.

@@ -130,6 +130,12 @@ pub(crate) struct GroupRecord {
     /// Whether this record has replaced another. It is set from version 7 on.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_renewed: bool,
+    /// Whether a write has been made under `grant`. This and the next field are set from version 8 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_written: bool,
+    /// Its earlier grants with a filter under which a write may have been made. Their patches outlast them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub past_writers: Vec<Arc<Grant>>,
 }
 
 /// Which node owns a signing key, and the position at which it registered the key.

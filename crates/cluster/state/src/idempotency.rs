@@ -14,7 +14,9 @@ use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Version};
 use crate::commit::shorten;
 use crate::origin::is_among;
 use crate::tickets::TicketTable;
-use crate::{ClusterState, Command, Commit, IdempotencyHash, KeptAnswer, KeptKey, LifeStep, Outcome, Ticket};
+use crate::{
+    ClusterState, Command, Commit, IdempotencyHash, KeptAnswer, KeptKey, LifeStep, Outcome, Refusal, Ticket,
+};
 
 /// The least time between two ticks. If the leader's timer is slow or starts again, keys only last longer.
 pub const TICK_INTERVAL: Duration = Duration::from_secs(10 * 60);
@@ -117,10 +119,13 @@ impl IdempotencyTable {
     /// Like [`ClusterState::apply`], except that a command with a known ticket, or a commit with a known key,
     /// changes nothing and gets its first outcome again.
     pub fn apply(&mut self, state: &mut ClusterState, at: Snapshot, command: &Command) -> Outcome {
-        if let Command::Once { ticket, command } = command {
+        if let Command::Once { ticket, command, by } = command {
             self.intents.retain(|(intended, _)| intended != ticket);
             return self.tickets.recall(ticket).unwrap_or_else(|| {
-                let outcome = self.apply(state, at, command).inspect(|_| state.extend_trail(at, ticket));
+                let allowed = by.iter().try_for_each(|it| state.require_unrevoked(it)).map_err(Refusal::from);
+                let outcome = allowed
+                    .and_then(|()| self.apply(state, at, command))
+                    .inspect(|_| state.extend_trail(at, ticket));
                 self.tickets.remember(ticket, outcome.clone());
                 outcome
             });

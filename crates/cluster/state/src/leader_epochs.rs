@@ -249,7 +249,10 @@ mod tests {
                 .with_digest(digest, Version::V7);
             let mut state = history([(2, 1)]);
             state
-                .apply(Snapshot(at), &Command::Once { ticket, command: Box::new(Command::Tick(1)) })
+                .apply(
+                    Snapshot(at),
+                    &Command::Once { ticket, command: Box::new(Command::Tick(1)), by: Vec::new() },
+                )
                 .unwrap();
             state
         };

@@ -62,7 +62,7 @@ mod uid;
 mod version;
 mod written_bounds;
 
-pub use archives::KnownArchive;
+pub use archives::{ArchivedCopy, CopyStage, KnownArchive};
 pub use cluster_state::{ClusterState, DroppedSeals, RepairPause};
 pub use collection::{Ancestor, Collection, CollectionSpec};
 pub use command::{

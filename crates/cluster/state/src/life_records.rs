@@ -43,6 +43,9 @@ pub struct Life {
     /// How it has ceased to be a follower, from version 8 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub promotion: Option<Promotion>,
+    /// The archives that have some of it, from version 8 on. The one that was noted last comes last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archived: Arc<Vec<crate::ArchivedCopy>>,
     /// The id that it had before it was first opened again.
     pub(crate) first_id: Option<CollectionId>,
     /// Its last write when it was last closed.

@@ -24,7 +24,7 @@ impl ClusterState {
     pub fn apply(&mut self, at: Snapshot, command: &Command) -> Outcome {
         assert!(at > self.position, "command {at} comes after position {}", self.position);
         let effective = match command {
-            Command::Once { ticket, command } => {
+            Command::Once { ticket, command, .. } => {
                 self.apply(at, command).inspect(|_| self.extend_trail(at, ticket))
             }
             Command::Intend(_) => Ok(self.position),
@@ -103,6 +103,7 @@ impl ClusterState {
                 archive.note_in(Arc::make_mut(&mut self.archives));
                 Ok(at)
             }
+            Command::NoteCopy(collection, copy, stage) => self.note_copy(at, *collection, copy, *stage),
             Command::NoteSeal(collection, link) => self.note_seal(at, *collection, *link),
             Command::SkipPast(position) => Ok(self.pass_over(at, *position)),
             Command::Restore(restore) => self.restore(at, restore),
@@ -455,6 +456,9 @@ impl ClusterState {
         if commit.purges {
             collection.allows_purge(commit.checked_at)?;
             self.remember_purge(at, commit);
+        }
+        if let Some(crate::Credential::Grant(group, _)) = &commit.credential {
+            self.note_use_of_grant(group);
         }
         let version = self.version;
         let collection = self.collection_mut(commit.collection);

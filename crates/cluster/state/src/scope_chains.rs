@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use tideline_model::scope_chain::{ChainMask, MaskKey, ScopeChains};
-use tideline_model::{CollectionId, Digest, ShardId, Snapshot, Version};
+use tideline_model::{CollectionId, Digest, Error, ShardId, Snapshot, Version};
 
 use crate::recent_ids::RecentIds;
 use crate::{ClusterState, Collection, Commit, Concern, IdHashes, Outcome, Refusal, ScopeCommand};
@@ -38,6 +38,17 @@ impl ClusterState {
         self.version >= Version::V6
             && collection.secret().is_none()
             && collection.schema.scoped_by().is_none()
+    }
+
+    /// The collection with the keys by which its next write is to be hashed.
+    pub fn with_next_salts(&self, id: CollectionId) -> Result<Arc<Collection>, Error> {
+        let mut collection = self.collection_by_id(id)?.clone();
+        let is_due = |it: &Arc<ScopeChains>| self.version >= Version::V8 && it.keys.own_salts_from.is_none();
+        if collection.scope_chains.as_ref().is_some_and(is_due) {
+            let chains = Arc::make_mut(&mut collection).scope_chains.iter_mut();
+            chains.for_each(|it| Arc::make_mut(it).begin_own_salts(Snapshot(u64::MAX)));
+        }
+        Ok(collection)
     }
 
     /// Every such command may be repeated, and then changes nothing.
@@ -158,6 +169,7 @@ impl ClusterState {
             self.has_spared_in(collection, commit.parts.iter().map(|it| it.shard), ids, scopes.homes_at)
         };
         scopes.attributes == chains.keys.attribute_count()
+            && (scopes.has_own_salts || chains.keys.own_salts_from.is_none())
             && (scopes.has_all_scopes || self.version < Version::V7)
             && spares((ids.or(scopes.homeless.as_ref()), Concern::Homes))
             && (ids.is_some() || spares((None, Concern::Moves)))
@@ -209,7 +221,11 @@ impl Collection {
 
     pub(crate) fn extend_scope_chains(&mut self, at: Snapshot, commit: &Commit, version: Version) {
         if let Some((chains, scopes)) = self.scope_chains.as_mut().zip(commit.scopes.as_ref()) {
-            Arc::make_mut(chains).extend(at, &scopes.links, version);
+            let chains = Arc::make_mut(chains);
+            if scopes.has_own_salts {
+                chains.begin_own_salts(at);
+            }
+            chains.extend(at, &scopes.links, version);
         }
     }
 }

@@ -1,13 +1,16 @@
 //! Records two requests that take a late write back without leaving a trace in its documents: the purge of a scope, which
 //! can't name the ids that are yet to come, and a load that finds its protections in place. A revocation takes back
-//! the writes of its key or grant. It all needs version 8.
+//! the changes of its key or grant. It all needs version 8.
 
 use std::sync::Arc;
 
 use tideline_model::{CollectionId, Error, ErrorCode, Snapshot, Value};
 
 use crate::recent_ids::RecentIds;
-use crate::{ClusterState, Collection, Commit, Concern, Credential, IdHashes, Outcome, Refusal, TakeBack};
+use crate::{
+    ClusterState, Collection, Commit, Concern, ConfiguredKey, Credential, IdHashes, Outcome, Refusal,
+    TakeBack,
+};
 
 impl Collection {
     /// The position at which the last purge of this scope began.
@@ -62,10 +65,13 @@ impl ClusterState {
         Ok(at)
     }
 
-    fn require_unrevoked(&self, credential: &Credential) -> Result<(), Error> {
+    pub(crate) fn require_unrevoked(&self, credential: &Credential) -> Result<(), Error> {
         match credential {
             Credential::Key(hash) if self.api_key(*hash).is_none() => {
                 Err(Error::new(ErrorCode::Unauthorized, "this API key has been revoked during the request"))
+            }
+            Credential::Root(hash) if self.succession(ConfiguredKey::Root).replaced().contains(hash) => {
+                Err(Error::new(ErrorCode::Unauthorized, "the root key has been replaced during the request"))
             }
             Credential::Grant(group, seen) if self.grant_changed_at(group) > Some(*seen) => Err(Error::new(
                 ErrorCode::Overloaded,

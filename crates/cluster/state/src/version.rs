@@ -20,7 +20,7 @@ impl Command {
             Command::Split(step) => matches!(step, SplitStep::Grow { .. } | SplitStep::GiveUp { .. }),
             Command::Life { step, .. } => step.is_of_version_8(),
             Command::CopyAccess(.., step) => step.is_of_version_8(),
-            Command::NoteArchive(_) => true,
+            Command::NoteArchive(_) | Command::NoteCopy(..) => true,
             Command::AddNodes(_)
             | Command::CreateCollection { .. }
             | Command::BeginRestore { .. }
@@ -129,6 +129,7 @@ impl ClusterState {
         self.require_support_for(version)?;
         if self.version < Version::V8 && version >= Version::V8 && self.cluster_id().is_some() {
             self.note_upgrade_of_keys(at);
+            self.note_unnamed_copies();
         }
         self.version = version;
         self.give_missing_uids();

@@ -10,7 +10,7 @@ use regex_lite::Regex;
 use serde::{Deserialize, Serialize};
 
 use crate::scope_chain::{ChainId, ScopeKeys};
-use crate::{Change, Digest, Operation, Snapshot, Traces, Value};
+use crate::{Change, Digest, MailMessage, Operation, Snapshot, Traces, Value};
 
 /// A hash of one keyword and its attribute's name. It has no salt, so it confirms a guess at that keyword.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,7 +78,9 @@ impl Tracing {
 
 fn kin_of(change: &Change) -> Option<Vec<Kin>> {
     if let Some(document) = change.document() {
-        return Some(Kin::of_each(document.attributes.iter().map(|(name, value)| (name.as_str(), value))));
+        let mut kin = Kin::of_each(document.attributes.iter().map(|(name, value)| (name.as_str(), value)));
+        kin.extend(MailMessage::of(document).envelope_kin());
+        return Some(kin);
     }
     let set = change.patch()?.edit.operations().filter_map(|(name, operation)| match &**operation {
         Operation::Set(value) => Some((name, value)),

@@ -86,8 +86,8 @@ pub use last_version::{EarlierVersion, KeptVersion, LastVersion, Past, Patches, 
 pub use late::{Dated, Lives, LivesQuery, Sent};
 pub use like::Like;
 pub use mail::{
-    Clue, MailId, MailMessage, MailObjection, MailPurges, MailSummary, PurgedMail, PurgedMailQuery,
-    Remainder, names_custodian,
+    Clue, Envelope, MailId, MailMessage, MailObjection, MailSummary, PurgedMail, PurgedMailQuery, Remainder,
+    is_message_id, names_custodian,
 };
 pub use passage::{BestPassage, Passage};
 pub use past::PastQuery;

@@ -4,7 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DocId, ErasedScope, Kin, Value};
+use crate::{Date, DocId, Document, ErasedScope, Filter, Kin, Value};
+
+/// No line of a message may be longer. Every member of a family gets a copy of the thread's name, so it needs a bound.
+const MAX_ID_BYTES: usize = 998;
+/// An id without a host needs this many signs to be unique.
+const SHORTEST_BARE_ID: usize = 8;
+/// What programs write where they have no id, before the `@` if there is one.
+const PLACEHOLDERS: [&str; 10] =
+    ["", "0", "null", "nil", "none", "unknown", "undefined", "missing", "no.id", "no-id"];
 
 /// The id of a message that `import` has read, or of one of its attachments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +28,10 @@ pub struct MailId<'a> {
 pub struct PurgedMailQuery {
     /// See [`MailId::beginning`].
     pub beginnings: BTreeSet<String>,
-    pub message_ids: BTreeSet<Kin>,
+    /// See [`MailMessage::sought`].
+    pub kin: BTreeSet<Kin>,
+    /// With this, it asks instead for the versions that have one of the `kin`, and passed this when they were written.
+    pub stored: Option<Filter>,
     /// The scopes whose purges count, unless all do.
     pub scopes: Option<BTreeSet<Value>>,
 }
@@ -38,7 +49,9 @@ pub struct PurgedMail {
 pub enum Clue {
     /// Its id has a beginning that was asked for.
     Beginning,
-    MessageId(Kin),
+    Kin(Kin),
+    /// It is not purged, and has a hash that was asked for.
+    Stored(Kin),
     /// It stands for all of its scope that have left as little.
     Sample(Remainder),
 }
@@ -50,14 +63,30 @@ pub enum Remainder {
     OlderId,
     /// A stem, which any other byte changes.
     Stem,
-    /// The hash of its Message-ID too, or, for an attachment, the message that it belongs to.
+    /// The hashes of [`MailMessage::left_by`] too.
     More,
+    /// The message that it is attached to.
+    Attachment,
+}
+
+/// What a message is known by if it or its copy has no Message-ID. Of what it says, there is only the length.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Envelope {
+    pub from: String,
+    pub sent: Option<Date>,
+    /// See [`Self::length_of`]. It tells apart drafts, which have no date, and what a program sends in one second.
+    pub length: usize,
 }
 
 /// What is known of a message besides its id.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct MailMessage {
     pub message_id: Option<String>,
+    pub envelope: Option<Envelope>,
+    /// The attached message that this record lies in.
+    pub holder: Option<DocId>,
+    /// Whether this message is saved in its record as a text, with all its attachments.
+    pub is_saved: bool,
     /// The ids under which the collection has other forms of it.
     pub copies: Vec<DocId>,
     /// Whether a copy of it may have had other bytes.
@@ -72,7 +101,7 @@ pub struct MailMessage {
 pub enum MailObjection {
     /// A purged id has its stem.
     Copy,
-    /// A purged message had its Message-ID.
+    /// A purged message had its Message-ID or its [`Envelope`], or another form of its message has had an attachment purged.
     MessageId,
     /// It may be mail that was purged under an id without a stem.
     OlderId,
@@ -87,16 +116,8 @@ pub enum MailObjection {
 pub struct MailSummary {
     /// One version for each scope and [`Remainder`].
     pub samples: Vec<PurgedMail>,
-    /// The versions whose files had yet to be rewritten, by the hashes that their Message-IDs will leave.
+    /// The versions whose files had yet to be rewritten, by the hashes that they will leave.
     pub unerased: BTreeMap<Kin, Vec<(DocId, ErasedScope)>>,
-}
-
-/// The shards' answers to a [`PurgedMailQuery`].
-#[derive(Default)]
-pub struct MailPurges {
-    by_beginning: BTreeMap<String, Vec<PurgedMail>>,
-    by_message_id: BTreeMap<Kin, Vec<PurgedMail>>,
-    samples: BTreeMap<Remainder, Vec<ErasedScope>>,
 }
 
 impl<'a> MailId<'a> {
@@ -141,6 +162,9 @@ impl<'a> MailId<'a> {
 impl MailMessage {
     /// The attribute whose hash a purge leaves.
     pub const MESSAGE_ID: &str = "message_id";
+    pub const BODY_DIGEST: &str = "body_digest";
+    const FROM: &str = "from";
+    const SENT: &str = "sent";
     /// The attributes that only group messages, or say where one lies. A message that has other values for them is
     /// still the same.
     pub const SURROUNDINGS: [&str; 4] = ["thread", "thread_links", "body_digest", "source"];
@@ -148,6 +172,101 @@ impl MailMessage {
     pub fn kin_of(message_id: &str) -> Kin {
         Kin::of(Self::MESSAGE_ID, message_id)
     }
+
+    /// What a document says of itself. Only imported mail has an envelope, since a load file's may be any file's.
+    pub fn of(document: &Document) -> Self {
+        let text = |name: &str| match document.attributes.get(name)? {
+            Value::Keyword(text) | Value::Text(text) => Some(text.clone()),
+            _ => None,
+        };
+        let sent = if let Some(&Value::Date(sent)) = document.attributes.get(Self::SENT) {
+            Some(sent)
+        } else {
+            None
+        };
+        let envelope = MailId::parse(document.id.as_str())
+            .and_then(|_| text(Self::FROM))
+            .map(|from| Envelope { from, sent, length: Envelope::length_of(&document.text) });
+        Self { message_id: text(Self::MESSAGE_ID), envelope, ..Self::default() }
+    }
+
+    /// The hashes by which a stored or purged document is found.
+    pub fn left_by(document: &Document) -> impl Iterator<Item = Kin> + use<> {
+        let own = Self::of(document);
+        own.message_id.as_deref().map(Self::kin_of).into_iter().chain(own.envelope_kin())
+    }
+
+    /// Stored erasures depend on this, so it must never change.
+    pub(crate) fn envelope_kin(&self) -> Option<Kin> {
+        Some(self.envelope.as_ref()?.kin(!self.spellings().is_empty()))
+    }
+
+    /// The hashes that its other forms have left. Two messages that both have a Message-ID go by that alone.
+    pub fn sought(&self) -> Vec<Kin> {
+        let mut sought = Vec::from_iter(self.spellings().iter().map(|it| Self::kin_of(it)));
+        let lacks_id = sought.is_empty();
+        if let Some(envelope) = &self.envelope {
+            sought.extend([envelope.kin(false)].into_iter().chain(lacks_id.then(|| envelope.kin(true))));
+        }
+        sought
+    }
+
+    /// A filter that every form of these messages passes.
+    pub fn forms_of<'a>(messages: impl Iterator<Item = &'a Self> + Clone) -> Filter {
+        let among = |name: &str, values: BTreeSet<Value>| Filter::In {
+            attribute: name.into(),
+            values: values.into_iter().collect(),
+        };
+        let envelopes = || messages.clone().filter_map(|it| it.envelope.as_ref());
+        let undated = envelopes()
+            .any(|it| it.sent.is_none())
+            .then(|| Filter::Not(Filter::Exists(Self::SENT.into()).into()));
+        let dated = among(Self::SENT, envelopes().filter_map(|it| it.sent).map(Value::Date).collect());
+        Filter::Or(vec![
+            among(Self::MESSAGE_ID, messages.clone().flat_map(Self::spellings).map(Value::Keyword).collect()),
+            Filter::And(vec![
+                among(Self::FROM, envelopes().map(|it| Value::Keyword(it.from.clone())).collect()),
+                Filter::Or([dated].into_iter().chain(undated).collect()),
+            ]),
+        ])
+    }
+
+    /// Its Message-ID without angle brackets and with them, as load files may have it.
+    fn spellings(&self) -> Vec<String> {
+        let bare =
+            self.message_id.as_deref().map(|it| it.trim_matches(['<', '>'])).filter(|it| is_message_id(it));
+        bare.map(|it| vec![it.to_owned(), format!("<{it}>")]).unwrap_or_default()
+    }
+
+    /// The hash of a document's `body_digest`. No purge leaves it, since it would confirm a guess at the text.
+    pub fn content_of(document: &Document) -> Option<Kin> {
+        let Value::Keyword(digest) = document.attributes.get(Self::BODY_DIGEST)? else { return None };
+        Some(Kin::of(Self::BODY_DIGEST, digest))
+    }
+}
+
+impl Envelope {
+    /// The characters of an imported message's text, without its blanks and the headers with which it begins.
+    pub fn length_of(text: &str) -> usize {
+        text.split_once("\n\n").map_or(0, |it| it.1.chars().filter(|it| !it.is_whitespace()).count())
+    }
+
+    fn kin(&self, has_message_id: bool) -> Kin {
+        let when = self.sent.map(|it| it.to_string()).unwrap_or_default();
+        Kin::of(
+            if has_message_id { "envelope with an id" } else { "envelope" },
+            &format!("{when} {} {}", self.length, self.from),
+        )
+    }
+}
+
+/// Whether this can stand for one message only. Stored erasures depend on it.
+pub fn is_message_id(id: &str) -> bool {
+    let (local, host) = id.rsplit_once('@').map_or((id, None), |(local, host)| (local, Some(host)));
+    let is_varied = id.len() >= SHORTEST_BARE_ID && id.bytes().any(|byte| (b'1'..=b'9').contains(&byte));
+    id.len() <= MAX_ID_BYTES
+        && (host.is_some() || is_varied)
+        && !PLACEHOLDERS.contains(&local.trim_matches(['(', ')', '$', ' ']).to_lowercase().as_str())
 }
 
 pub fn names_custodian(attribute: &str) -> bool {
@@ -158,97 +277,18 @@ impl Remainder {
     pub fn of(id: MailId, has_kin: bool) -> Self {
         match id.stem() {
             None => Self::OlderId,
-            Some(_) if id.part.is_empty() && !has_kin => Self::Stem,
-            Some(_) => Self::More,
+            Some(_) if !id.part.is_empty() => Self::Attachment,
+            Some(_) if has_kin => Self::More,
+            Some(_) => Self::Stem,
         }
     }
 }
 
 impl PurgedMailQuery {
-    /// `scope` is the only one whose purges count for this record, if there is one.
-    pub fn add(&mut self, id: MailId, message: &MailMessage, scope: Option<&Value>) {
-        self.beginnings.extend([id].into_iter().chain(copies(message)).map(|it| it.beginning().to_owned()));
-        self.message_ids.extend(message.message_id.as_deref().map(MailMessage::kin_of));
-        match (&mut self.scopes, scope) {
-            (Some(scopes), Some(scope)) => _ = scopes.insert(scope.clone()),
-            (scopes, _) => *scopes = None,
-        }
-    }
-
     pub fn counts(&self, scope: &ErasedScope) -> bool {
         match (&self.scopes, scope) {
             (Some(scopes), ErasedScope::Known(value)) => value.as_ref().is_some_and(|it| scopes.contains(it)),
             _ => true,
         }
-    }
-}
-
-impl FromIterator<PurgedMail> for MailPurges {
-    fn from_iter<T: IntoIterator<Item = PurgedMail>>(versions: T) -> Self {
-        let mut purges = Self::default();
-        for version in versions {
-            let Some(id) = MailId::parse(version.id.as_str()) else { continue };
-            match version.clue {
-                Clue::Beginning => {
-                    purges.by_beginning.entry(id.beginning().into()).or_default().push(version)
-                }
-                Clue::MessageId(kin) => purges.by_message_id.entry(kin).or_default().push(version),
-                Clue::Sample(remainder) => {
-                    let scopes = purges.samples.entry(remainder).or_default();
-                    if !scopes.contains(&version.scope) {
-                        scopes.push(version.scope);
-                    }
-                }
-            }
-        }
-        purges
-    }
-}
-
-impl MailPurges {
-    /// The purged version of which this record is a copy. A message's purge counts for its attachments. One with the
-    /// same `--set` comes first, since leaving that out needs no remark.
-    pub fn original(
-        &self,
-        id: MailId,
-        message: &MailMessage,
-        scope: Option<&Value>,
-    ) -> Option<(MailObjection, &PurgedMail)> {
-        let counts = |it: &&PurgedMail| counts_in(scope, &it.scope);
-        let has_set = |it: &'_ PurgedMail| MailId::parse(it.id.as_str()).is_some_and(|it| it.has_set_of(id));
-        let is_of_part = |it: &&PurgedMail| {
-            MailId::parse(it.id.as_str()).is_some_and(|it| ["", id.part].contains(&it.part))
-        };
-        let like = |id: MailId| {
-            self.by_beginning.get(id.beginning()).into_iter().flatten().filter(counts).filter(is_of_part)
-        };
-        if let Some(copy) = like(id).min_by_key(|it| !has_set(it)) {
-            return Some((MailObjection::Copy, copy));
-        }
-        let kin = message.message_id.as_deref().map(MailMessage::kin_of);
-        let namesakes = kin.and_then(|kin| self.by_message_id.get(&kin)).into_iter().flatten().filter(counts);
-        namesakes.chain(copies(message).flat_map(like)).next().map(|it| (MailObjection::MessageId, it))
-    }
-
-    /// Why a message may have been purged although it has no [`Self::original`].
-    pub fn doubt(&self, message: &MailMessage, scope: Option<&Value>) -> Option<MailObjection> {
-        let counts = |scopes: &Vec<_>| scopes.iter().any(|it| counts_in(scope, it));
-        match self.samples.iter().find(|(_, scopes)| counts(scopes))?.0 {
-            Remainder::OlderId => Some(MailObjection::OlderId),
-            _ if message.has_uncertain_ends => Some(MailObjection::Changed),
-            Remainder::More if message.message_id.is_some() => None,
-            _ => message.may_have_changed.then_some(MailObjection::Changed),
-        }
-    }
-}
-
-fn copies(message: &MailMessage) -> impl Iterator<Item = MailId<'_>> {
-    message.copies.iter().filter_map(|it| MailId::parse(it.as_str()))
-}
-
-fn counts_in(scope: Option<&Value>, purged_from: &ErasedScope) -> bool {
-    match (scope, purged_from) {
-        (Some(scope), ErasedScope::Known(value)) => value.as_ref() == Some(scope),
-        _ => true,
     }
 }

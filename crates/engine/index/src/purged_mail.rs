@@ -4,20 +4,25 @@
 use std::collections::BTreeSet;
 
 use tideline_model::{
-    Clue, ErasedScope, MailId, MailMessage, MailSummary, Pacer, PurgedMail, PurgedMailQuery, Remainder,
-    Result, Snapshot, Value,
+    Clue, DocId, Document, ErasedScope, Filter, Kin, MailId, MailMessage, MailSummary, Pacer, PurgedMail,
+    PurgedMailQuery, Remainder, Result, Snapshot,
 };
+use tideline_postings::DocSet;
 
 use crate::View;
 use crate::hidden::LOOK_UP_EFFORT;
 use crate::purge::{self, ChangeRef, Purge};
-use crate::segment::Kind;
+use crate::segment::{Kind, Segment};
+use crate::sightings::{READ_EFFORT, TEXT_GROWTH};
 
 impl View {
     /// Purges beyond the view's snapshot count too. The work follows the query, once a segment's purges are in memory.
     pub async fn purged_mail(&self, query: &PurgedMailQuery, pace: &mut Pacer) -> Result<Vec<PurgedMail>> {
-        let (segments, sought) = (self.all_segments(), Vec::from_iter(query.message_ids.iter().copied()));
-        let namesake = |kin, id, scope| PurgedMail { id, scope, clue: Clue::MessageId(kin) };
+        if let Some(filter) = &query.stored {
+            return self.stored_mail(filter, &query.kin, pace).await;
+        }
+        let (segments, sought) = (self.all_segments(), Vec::from_iter(query.kin.iter().copied()));
+        let namesake = |kin, id, scope| PurgedMail { id, scope, clue: Clue::Kin(kin) };
         let erased = self.erased_with_kin(&sought, pace).await?;
         let mut found = Vec::from_iter(erased.into_iter().map(|it| namesake(it.kin, it.id, it.scope)));
         for segment in segments.iter().filter(|segment| segment.rows.purges.is_some()) {
@@ -40,6 +45,35 @@ impl View {
         Ok(found)
     }
 
+    /// The versions that pass the filter and have a sought hash, in any scope, even if they have been replaced or deleted.
+    async fn stored_mail(
+        &self,
+        filter: &Filter,
+        sought: &BTreeSet<Kin>,
+        pace: &mut Pacer,
+    ) -> Result<Vec<PurgedMail>> {
+        let (mut found, mut held) = (Vec::new(), pace.room.held());
+        for (place, segment) in (0..).zip(self.all_segments()) {
+            let versions = DocSet::range(0..segment.rows.documents());
+            for ordinal in self.passing_at(place, versions, Snapshot(0), filter, pace).await?.iter() {
+                pace.spend(READ_EFFORT).await;
+                let _text = pace.room.hold(TEXT_GROWTH * segment.record_bytes(ordinal)?)?;
+                let document = read_mail(segment, ordinal)?;
+                pace.spend(document.text.len()).await;
+                let all = MailMessage::left_by(&document).chain(MailMessage::content_of(&document));
+                for kin in all.filter(|kin| sought.contains(kin)) {
+                    held.add(2 * size_of::<PurgedMail>() + document.id.as_str().len())?;
+                    found.push(PurgedMail {
+                        id: document.id.clone(),
+                        scope: ErasedScope::Unknown,
+                        clue: Clue::Stored(kin),
+                    });
+                }
+            }
+        }
+        Ok(found)
+    }
+
     fn sum_up_mail(&self, purges: &[Purge]) -> Result<MailSummary> {
         let (mut summary, mut seen) = (MailSummary::default(), BTreeSet::new());
         for purge @ (id, _) in purges {
@@ -47,15 +81,10 @@ impl View {
                 let (segment, scope) =
                     (&self.all_segments()[place as usize], self.scope_of_version(place, ordinal)?);
                 let tombstone = segment.row_reader().tombstone(ordinal)?;
-                if tombstone.is_none()
-                    && let Some(Value::Keyword(own)) =
-                        segment.read_attributes(ordinal)?.attributes.get(MailMessage::MESSAGE_ID)
-                {
-                    summary
-                        .unerased
-                        .entry(MailMessage::kin_of(own))
-                        .or_default()
-                        .push((id.clone(), scope.clone()));
+                if tombstone.is_none() {
+                    for kin in MailMessage::left_by(&read_mail(segment, ordinal)?) {
+                        summary.unerased.entry(kin).or_default().push((id.clone(), scope.clone()));
+                    }
                 }
                 let Some(mail_id) = MailId::parse(id.as_str()) else { continue };
                 let remainder = Remainder::of(mail_id, tombstone.is_none_or(|it| it.kin().is_some()));
@@ -73,6 +102,16 @@ impl View {
         versions.retain(|version| version.0 < *number);
         Ok(versions)
     }
+}
+
+/// A version's id and attributes, and its text if its envelope needs that.
+fn read_mail(segment: &Segment, ordinal: u32) -> Result<Document> {
+    let id = DocId::from(segment.row_reader().id(ordinal)?);
+    let mut document = Document { id, ..segment.read_attributes(ordinal)? };
+    if MailMessage::of(&document).envelope.is_some() {
+        document.text = segment.read_text(ordinal)?.text;
+    }
+    Ok(document)
 }
 
 /// `purges` are in the order of their ids.

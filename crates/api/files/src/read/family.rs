@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use mail_parser::{Addr, Address, HeaderName, HeaderValue, Message, MimeHeaders};
 use serde_json::{Value, json};
-use tideline_model::{AttributeKind, Digest, MailId};
+use tideline_model::{AttributeKind, Date, Digest, Envelope, MailId, MailMessage, is_message_id};
 
 use super::cells::addresses::in_entry;
 use super::headers::ADDRESS_HEADERS;
@@ -29,7 +29,7 @@ const DIGEST_DIGITS: usize = 32;
 const MARKED_UP: [&str; 9] = ["rtf", "enriched", "richtext", "xml", "sgml", "eml", "mht", "mhtml", "xhtml"];
 
 /// The attribute that copies of a message or of an attachment share.
-pub const BODY_DIGEST: &str = "body_digest";
+pub const BODY_DIGEST: &str = MailMessage::BODY_DIGEST;
 /// The attribute with the other messages that a message names, besides its `thread`.
 pub const THREAD_LINKS: &str = "thread_links";
 
@@ -67,10 +67,7 @@ pub fn records(
     let part = Part::parse(raw);
     let message = part.headers();
     ensure!(is_mail(&message), "it is not a message: it has no From, Date or Message-ID");
-    let mut family = {
-        let (members, uuencoded, unread_dates, uuencoded_in, enclosures) = Default::default();
-        Family { members, uuencoded, unread_dates, uuencoded_in, enclosures, holder: 0, zones }
-    };
+    let mut family = Family::new(zones);
     family.add_message(&part, 0)?;
     let people = ADDRESS_HEADERS.into_iter().flat_map(|name| message.header_values(name));
     let people = BTreeSet::from_iter(parsed_addresses(people.filter_map(HeaderValue::as_address)));
@@ -99,13 +96,13 @@ pub fn is_mail(message: &Message) -> bool {
     message.from().is_some() || message.header_raw("Date").is_some() || message.message_id().is_some()
 }
 
-/// The messages within a message. Members go by their places in the family, which are the numbers in their ids.
+/// A message and those within it. Members go by their places in the family, which are the numbers in their ids.
 #[derive(Debug, Default)]
 pub struct Enclosures {
     /// For each attachment of an attached message, that message.
     pub holders: BTreeMap<usize, usize>,
-    /// The Message-ID of each attachment that is a saved message, and was read as a text.
-    pub saved: BTreeMap<usize, String>,
+    /// What each message is known by, even one that is saved in an attachment and was read as a text.
+    pub messages: BTreeMap<usize, MailMessage>,
 }
 
 struct Family<'a> {
@@ -142,7 +139,12 @@ struct Position<'a> {
     depth: usize,
 }
 
-impl Family<'_> {
+impl<'a> Family<'a> {
+    fn new(zones: &'a Zones) -> Self {
+        let (members, uuencoded, unread_dates, uuencoded_in, enclosures) = Default::default();
+        Self { members, uuencoded, unread_dates, uuencoded_in, enclosures, holder: 0, zones }
+    }
+
     fn add_message(&mut self, part: &Part, depth: usize) -> Result<()> {
         let place = self.members.len();
         self.members.push(Record::new());
@@ -155,6 +157,7 @@ impl Family<'_> {
         self.holder = outer;
         let message = part.headers();
         self.members[place] = message_record(&message, &body, self.zones)?;
+        self.enclosures.messages.insert(place, names_of(&self.members[place])?);
         let Some(written) = message.header_raw("Date") else { return Ok(()) };
         let flaw = match mail_date::parse(written, self.zones)? {
             Sent::Unreadable => "can't be read, and is only in the text",
@@ -238,14 +241,22 @@ impl Family<'_> {
             }
             // A multipart comes here only if it has no parts.
             _ if kind.starts_with("text") || kind.starts_with("multipart") => {
-                let saved = threads::own_id(&Part::parse(&content.bytes).headers());
-                self.enclosures.saved.extend(saved.map(|it| (self.members.len(), it)));
+                let saved = self.saved_message(&Part::parse(&content.bytes), depth);
+                self.enclosures.messages.extend(saved.map(|it| (self.members.len(), it)));
                 text_record(self.text_in(content, kind, headers)?)
             }
             _ => binary_record(&content.bytes),
         };
         self.members.push(record);
         Ok(())
+    }
+
+    /// What a text is known by if it is a saved message.
+    fn saved_message(&self, part: &Part, depth: usize) -> Option<MailMessage> {
+        let (headers, mut own) = (part.headers(), Family::new(self.zones));
+        _ = is_mail(&headers).then(|| own.add_message(part, depth + ENCODED_DEPTH))?;
+        let unread = || MailMessage { message_id: threads::own_id(&headers), ..MailMessage::default() };
+        Some(MailMessage { is_saved: true, ..own.enclosures.messages.remove(&0).unwrap_or_else(unread) })
     }
 
     fn text_in(&mut self, content: &Content, kind: &str, headers: &Message) -> Result<charset::Text> {
@@ -358,6 +369,18 @@ fn message_record(message: &Message, body: &Body, zones: &Zones) -> Result<Recor
         "media_type": "message/rfc822",
         "text_missing": body.is_text_missing || heading.contains(char::REPLACEMENT_CHARACTER),
     })))
+}
+
+/// What [`MailMessage::of`] will find in a message's document.
+fn names_of(record: &Record) -> Result<MailMessage> {
+    let field = |name: &str| record.get(name).and_then(Value::as_str);
+    let (sent, length) =
+        (field("sent").map(Date::parse).transpose()?, field("text").map_or(0, Envelope::length_of));
+    Ok(MailMessage {
+        message_id: field(MailMessage::MESSAGE_ID).filter(|it| is_message_id(it)).map(str::to_owned),
+        envelope: field("from").map(|from| Envelope { from: from.to_owned(), sent, length }),
+        ..MailMessage::default()
+    })
 }
 
 /// A damaged text has no digest, since two of them may differ in what was lost.

@@ -5,14 +5,8 @@ use std::collections::BTreeSet;
 use mail_parser::Message;
 use mail_parser::parsers::MessageStream;
 use mail_parser::parsers::fields::thread::thread_name;
+pub use tideline_model::is_message_id;
 
-/// No line of a message may be longer. Every member of a family gets a copy of the thread's name, so it needs a bound.
-const MAX_ID_BYTES: usize = 998;
-/// An id without a host needs this many signs to be unique.
-const SHORTEST_BARE_ID: usize = 8;
-/// What programs write where they have no id, before the `@` if there is one.
-const PLACEHOLDERS: [&str; 10] =
-    ["", "0", "null", "nil", "none", "unknown", "undefined", "missing", "no.id", "no-id"];
 /// The marks of replies and forwards that the library lacks.
 const MORE_MARKS: &str = "答复 答覆 回信 轉發 返信 転送 회신 답장 전달 отв ответ пересл відп σχετ תשובה ตอบ ตอบกลับ ส่งต่อ \
     antwort rép réf odg vast ilt yanıt reply forward";
@@ -20,15 +14,6 @@ const MORE_MARKS: &str = "答复 答覆 回信 轉發 返信 転送 회신 답�
 const GATEWAY_MARKS: [&str; 3] = ["external", "ext", "spam"];
 /// A subject with more marks than this keeps the rest.
 const MAX_MARKS: usize = 100;
-
-/// Whether this can stand for one message only.
-pub fn is_message_id(id: &str) -> bool {
-    let (local, host) = id.rsplit_once('@').map_or((id, None), |(local, host)| (local, Some(host)));
-    let is_varied = id.len() >= SHORTEST_BARE_ID && id.bytes().any(|byte| (b'1'..=b'9').contains(&byte));
-    id.len() <= MAX_ID_BYTES
-        && (host.is_some() || is_varied)
-        && !PLACEHOLDERS.contains(&local.trim_matches(['(', ')', '$', ' ']).to_lowercase().as_str())
-}
 
 /// Its Message-ID as a reply would cite it.
 pub(super) fn own_id(message: &Message) -> Option<String> {

@@ -18,12 +18,14 @@ use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tideline_archive::AllowedArchives;
-use tideline_archive::wire::{CopiedRun, PageRequest, Plan, PlanRequest, PurgesWait, RunRequest};
-use tideline_model::{Digest, Error, ErrorCode, NodeId, Result};
+use tideline_archive::wire::{
+    self, CopiedRun, CopyNote, PageRequest, Plan, PlanRequest, PurgesWait, RunRequest,
+};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, NodeId, Result, Version};
 use tideline_node::Node;
 use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::{Account, RequestContext};
-use tideline_state::{ChainLink, ClusterState, Collection};
+use tideline_state::{ArchivedCopy, ChainLink, ClusterState, Collection, Command, CopyStage};
 use tideline_transport::{decode, encode};
 use tokio::sync::Semaphore;
 
@@ -108,7 +110,7 @@ impl Archiving {
     }
 
     pub async fn plan(&self, name: &str, request: &PlanRequest) -> Result<Plan> {
-        let PlanRequest { release, location, dropped, purges_wait } = request;
+        let PlanRequest { release, location, dropped, purges_wait, copy } = request;
         if let Some(wait) = *purges_wait {
             self.make_purges_wait(name, wait).await;
         }
@@ -127,6 +129,13 @@ impl Archiving {
                 "this command is of an earlier release than the node: use the node's own",
             ));
         }
+        if let Some(copy) =
+            copy.as_ref().filter(|it| it.history == self.history_of(&cluster_state, collection))
+        {
+            self.note_copy(collection.id, location, copy).await?;
+        }
+        let here = collection.life.archived.iter().filter(|it| it.location == shortened(location));
+        let copies = here.map(|it| (it.id.clone(), it.erased_through < collection.last_purge())).collect();
         let is_served = collection.life.follows.is_some() && collection.has_whole_history();
         let served = ChainLink { number: collection.last_write, chain: collection.chain };
         let intake = [if is_served { served } else { ChainLink::default() }, collection.reached()];
@@ -136,6 +145,7 @@ impl Archiving {
             history: self.history_of(&cluster_state, collection),
             shards: collection.shard_count(),
             last_write: collection.last_write,
+            copies: (cluster_state.version() >= Version::V8).then_some(copies),
             last_purge: collection.last_purge(),
             undone_purge: cluster_state.undone_purge(collection),
             given_up: cluster_state.given_up_for(collection).collect(),
@@ -144,6 +154,17 @@ impl Archiving {
             run_bytes: self.run_bytes,
             pages: self.relay_count.min(self.stream_count * cluster_state.nodes().count()),
         })
+    }
+
+    async fn note_copy(&self, collection: CollectionId, location: &str, note: &CopyNote) -> Result<()> {
+        let (id, location) = (note.id.as_deref().map(shortened), shortened(location));
+        let stage = match note.stage {
+            wire::CopyStage::New => CopyStage::New,
+            wire::CopyStage::Continued => CopyStage::Continued,
+            wire::CopyStage::Whole => CopyStage::Whole,
+        };
+        let copy = ArchivedCopy { id, location, erased_through: note.erased_through };
+        self.node.log.commit(Command::NoteCopy(collection, copy, stage)).await?.map(drop).map_err(Error::from)
     }
 
     /// The memory for the files that this node holds while it does a command's work.
@@ -218,4 +239,9 @@ pub fn site_of(cluster_state: &ClusterState) -> String {
 /// An error of the cluster keeps its code. Any other is about the archive, and trying again wouldn't help.
 fn refusal(error: tideline_archive::Error) -> Error {
     error.downcast().unwrap_or_else(|error| Error::invalid(format!("{error:#}")))
+}
+
+/// As much of an archive's location or id as every node keeps for each collection.
+fn shortened(name: &str) -> String {
+    name.chars().take(256).collect()
 }

@@ -174,15 +174,24 @@ impl Caller {
     pub async fn credential(&self, app: &App, group: Option<&Arc<str>>) -> Result<Option<Credential>> {
         let cluster_state = app.node.log.read_index().await?;
         self.is_valid_in(app, &cluster_state)?;
-        let credential = match self {
-            Self::Key(key) => Some(Credential::Key(key.hash)),
+        let is_chosen =
+            |it: &Credential| !matches!(it, Credential::Grant(own, _) if group.is_some_and(|it| it != own));
+        Ok(self.credentials(&cluster_state).into_iter().find(is_chosen))
+    }
+
+    /// What the log is to check again, since a node may pause for any time between its own check and a commit. A person's request
+    /// may run under any of the grants.
+    pub fn credentials(&self, cluster_state: &ClusterState) -> Vec<Credential> {
+        match self {
+            _ if cluster_state.version() < tideline_model::Version::V8 => Vec::new(),
+            Self::Anyone | Self::Monitor(_) => Vec::new(),
+            Self::Root(hash) => vec![Credential::Root(*hash)],
+            Self::Key(key) => vec![Credential::Key(key.hash)],
             Self::Person(person) => {
-                let group = group.or(person.grants.all().first().map(|it| &it.group));
-                group.map(|it| Credential::Grant(it.clone(), cluster_state.position()))
+                let groups = person.grants.all().iter().map(|it| it.group.clone());
+                groups.map(|it| Credential::Grant(it, cluster_state.position())).collect()
             }
-            _ => None,
-        };
-        Ok(credential.filter(|_| cluster_state.version() >= tideline_model::Version::V8))
+        }
     }
 
     pub fn is_valid_in(&self, app: &App, cluster_state: &ClusterState) -> Result<()> {

@@ -16,7 +16,7 @@ use tideline_model::{Error, Place, Result, Snapshot};
 
 use super::late::{StatedPosition, run_unless_late};
 use super::permissions::{is_search, needs_no_quorum};
-use super::refuse;
+use super::{Caller, refuse};
 use crate::App;
 use crate::reply::ErrorResponse;
 
@@ -32,6 +32,8 @@ pub fn run_at_place(app: &Arc<App>, mut request: Request, next: Next) -> impl Fu
     let stated = if has_header { stated_place(&request) } else { Ok(None) };
     let place = stated.clone().ok().flatten();
     let located = place.and_then(|place| app.node.locate(place));
+    let caller = request.extensions().get::<Caller>().filter(|_| !is_search && !request.method().is_safe());
+    let credentials = caller.map(|it| it.credentials(&app.node.log.cluster_state()));
     let served = match stated {
         Err(error) => refuse(request, error).boxed(),
         Ok(Some(place)) if located.is_none() && !is_exempt && !is_search => {
@@ -43,6 +45,10 @@ pub fn run_at_place(app: &Arc<App>, mut request: Request, next: Next) -> impl Fu
             }
             run_unless_late(app, request, next)
         }
+    };
+    let served = match credentials {
+        Some(credentials) => app.node.log.on_behalf_of(credentials, served).boxed(),
+        None => served,
     };
     async move {
         let mut response = served.await;

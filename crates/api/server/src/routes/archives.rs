@@ -103,6 +103,8 @@ pub async fn renew_seals(
             caller.administers(&name)
                 && it.require_writable().is_ok()
                 && cluster_state.undone_purge(it).is_none()
+                // A backup may have erased a purge, and ended before it could say so.
+                && it.archives_lacking_a_purge().next().is_none()
         })?;
         let seal = Seal {
             files: Some(files.parse::<Digest>().ok()?.to_string()),

@@ -120,12 +120,26 @@ pub async fn stop_draining(State(app): Shared, Path(node): Path<String>) -> Hand
     Ok(json(&Done {}))
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct RemovalParameters {
+    /// Removes a node that is down although it kept quarantined files, which no purge reaches afterwards.
+    disk_is_gone: Option<bool>,
+}
+
 /// Remove a node permanently
 ///
-/// This fails with `conflict` while the node still holds a replica, so drain it first.
-#[utoipa::path(delete, path = "/v1/cluster/nodes/{node}", params(("node" = String, Path)),
+/// This fails with `conflict` while the node still holds a replica, so drain it first, or keeps quarantined files.
+#[utoipa::path(delete, path = "/v1/cluster/nodes/{node}", params(("node" = String, Path), RemovalParameters),
     responses((status = 200, body = Done)))]
-pub async fn remove_node(State(app): Shared, Path(node): Path<String>) -> HandlerResult {
+pub async fn remove_node(
+    State(app): Shared,
+    Path(node): Path<String>,
+    QueryString(RemovalParameters { disk_is_gone }): QueryString<RemovalParameters>,
+) -> HandlerResult {
+    if disk_is_gone != Some(true) {
+        app.node.require_no_silent_quarantine(&node).await?;
+    }
     app.node.remove_node(&node).await?;
     Ok(json(&Done {}))
 }

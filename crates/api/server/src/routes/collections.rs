@@ -146,7 +146,7 @@ pub async fn describe(
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct DropParameters {
-    /// Drops it although no backup has followed its last purge. Its archives then keep the purged content.
+    /// Drops it although its last purge has not reached all its archives. Those then keep the purged content.
     keep_purged_in_archives: Option<bool>,
     /// Stands in for the header `Tideline-Position`.
     #[expect(dead_code, reason = "the middleware reads it")]
@@ -167,17 +167,27 @@ pub async fn remove(
         .any_collection(&name)
         .ok()
         .filter(|it| it.require_own().and(it.require_no_hold()).is_ok());
-    if let Some(purge) = found.and_then(|it| it.purge_after_last_seal())
-        && keep_purged_in_archives != Some(true)
-    {
-        let message = format!(
-            "no backup has followed the purge at write {purge}, and none could erase it from an archive once {name} is \
-             dropped. Back it up first. If you can't, give keep_purged_in_archives, or --keep-purged-in-archives"
-        );
-        return Err(Error::new(ErrorCode::Conflict, message).into());
+    if keep_purged_in_archives != Some(true) {
+        found.into_iter().try_for_each(|it| require_erased_archives(it))?;
     }
     app.node.drop_collection(Dated(&*name, sent)).await?;
     Ok(json(&Done {}))
+}
+
+fn require_erased_archives(collection: &tideline_state::Collection) -> Result<()> {
+    let lacking = Vec::from_iter(collection.archives_lacking_a_purge().map(|it| it.location.as_str()));
+    // A command of release 0.9.0 names no archive.
+    if lacking.is_empty() && collection.purge_after_last_seal().is_none() {
+        return Ok(());
+    }
+    let named = Vec::from_iter(lacking.into_iter().filter(|it| !it.is_empty())).join(", ");
+    let (name, purge) = (&collection.name, collection.last_purge());
+    let message = format!(
+        "no backup has taken the purge at write {purge} to {}, and none could once {name} is dropped. Back it up first. \
+         If you can't, or have deleted that archive, give keep_purged_in_archives, or --keep-purged-in-archives",
+        if named.is_empty() { "its archive" } else { &named }
+    );
+    Err(Error::new(ErrorCode::Conflict, message))
 }
 
 pub fn check_no_secret(field: &str, name: &str) -> Result<()> {

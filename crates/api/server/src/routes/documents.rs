@@ -76,7 +76,7 @@ impl Destination {
             filter_made_for,
             may_hide: caller.grant().may_hide(),
             author: caller.author(user),
-            credential: None,
+            credential: caller.credentials(&app.node.log.cluster_state()).pop(),
         })
     }
 

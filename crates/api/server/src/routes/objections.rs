@@ -14,7 +14,7 @@ use tideline_model::objections::{
     Cause, Ground, Leaving, MarkWaiver, Named, Objections, Parties, Relatives, Waivers, Withholding,
     keeps_back, negations_in,
 };
-use tideline_model::vocabulary::{families_named_after, is_bare_number, is_family, texts};
+use tideline_model::vocabulary::{families_named_after, flag, is_bare_number, is_family, texts};
 use tideline_model::{
     AccessFilter, AttributeKind, DocId, Error, Filter, Grant, Hit, Kin, Result, Schema, Scope, Value, Version,
 };
@@ -26,6 +26,11 @@ use crate::auth::{Caller, Grantee};
 use crate::extract::Path;
 use crate::filter_copies::FilterCopies;
 use crate::reply::{HandlerResult, to_json};
+
+/// So many documents show whether an attribute's values are families or categories.
+const SAMPLE: u32 = 10_000;
+/// No matter's families have so many members on average.
+const SMALLEST_CATEGORY: usize = 100;
 
 /// A request, validated.
 struct Question {
@@ -205,21 +210,32 @@ impl Searches<'_> {
         let is_withheld = Filter::Or(open.iter().map(|it| it.test.clone()).collect());
         let is_astray =
             vec![has_any(others.collect()), Filter::Not(has_family.clone().into()), is_withheld.clone()];
-        let mut signs = vec![is_astray];
-        if self.hits(has_family, None, 1).await?.is_empty() {
-            let keywords =
-                schema.attributes.iter().filter(|it| *it.1 == AttributeKind::Keyword).map(|it| it.0);
-            let possible =
-                keywords.filter(|&by| Some(by) != schema.cluster_by.as_ref() && !describes_files(by));
-            let is_free = Filter::Not(is_withheld.clone().into());
-            signs.extend(possible.map(|by| vec![Filter::related(by, is_withheld.clone()), is_free.clone()]));
+        let has_hit = async |filter| self.hits(filter, None, 1).await.map(|it| !it.is_empty());
+        if has_hit(Filter::And(is_astray)).await? {
+            return Ok(true);
         }
-        for sign in signs {
-            if !self.hits(Filter::And(sign), None, 1).await?.is_empty() {
+        if has_hit(has_family).await? {
+            return Ok(false);
+        }
+        let keywords = schema.attributes.iter().filter(|it| *it.1 == AttributeKind::Keyword).map(|it| it.0);
+        for by in keywords.filter(|&by| Some(by) != schema.cluster_by.as_ref() && !describes_files(by)) {
+            let free_relatives =
+                vec![Filter::related(by, is_withheld.clone()), Filter::Not(is_withheld.clone().into())];
+            if has_hit(Filter::And(free_relatives)).await? && !self.is_a_category(by).await? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Whether the attribute only says yes or no, or has so few values that they can't be families, as a volume or a coding has.
+    async fn is_a_category(&self, name: &String) -> Result<bool> {
+        let hits = self.hits(Filter::Exists(name.clone()), Some(name), SAMPLE).await?;
+        let count = hits.len();
+        let values =
+            BTreeSet::from_iter(hits.into_iter().filter_map(|hit| hit.document?.attributes.remove(name)));
+        let is_flag = |word: String| !is_bare_number(&word) && flag(&word).is_some();
+        Ok(values.len() * SMALLEST_CATEGORY <= count || values.iter().flat_map(texts).all(is_flag))
     }
 
     /// An untraced document was in the family that is named after it, if there is one. A slip sheet doesn't show that,

@@ -31,6 +31,9 @@ pub struct Drain {
 pub struct Remove {
     /// The node's name
     node: String,
+    /// Remove a node that is down although it kept quarantined files, which no purge reaches afterwards
+    #[arg(long)]
+    disk_is_gone: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -87,12 +90,20 @@ fn is_vote_moving(cluster: &ClusterBody, node: &str) -> bool {
     can_move && voters().any(|status| status.name == node && status.draining)
 }
 
-pub async fn remove(Remove { node, connection }: Remove) -> Result<()> {
+pub async fn remove(Remove { node, disk_is_gone, connection }: Remove) -> Result<()> {
     let name = &node;
     let nodes = connection.patient_failover()?;
     let is_last_but_one =
         nodes.with_retries(|node| async move { node.cluster().await }).await?.nodes.len() == 2;
-    nodes.once(|node| async move { node.remove_node(name).await }).await?;
+    nodes
+        .once(|node| async move {
+            if disk_is_gone {
+                node.remove_node_whose_disk_is_gone(name).await
+            } else {
+                node.remove_node(name).await
+            }
+        })
+        .await?;
     println!("{node} is removed; stop its process");
     if is_last_but_one {
         println!(

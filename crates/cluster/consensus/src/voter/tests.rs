@@ -289,7 +289,7 @@ async fn a_leader_that_applies_late_gives_the_sender_of_a_copy_no_cause_for_an_a
     let commit = |number| {
         let ticket =
             tideline_state::Ticket { sender: NodeId(2), session: 0, number, oldest: 0, digest: None };
-        let command = Command::Once { ticket, command: Box::new(Command::Tick(number)) };
+        let command = Command::Once { ticket, command: Box::new(Command::Tick(number)), by: Vec::new() };
         let voter = voter.clone();
         tokio::spawn(async move { voter.serve(LeaderRequest::Commit(vec![command.into()]), None).await })
     };

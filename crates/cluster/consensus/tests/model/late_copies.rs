@@ -53,7 +53,7 @@ fn a_refusal_is_final_only_with_a_ticket() {
         assert!(is_refusal_final(|number, command| {
             let ticket =
                 Ticket { sender: NodeId(1), session: 7, digest: None, number, oldest: number.min(oldest) };
-            Command::Once { ticket, command: Box::new(command) }
+            Command::Once { ticket, command: Box::new(command), by: Vec::new() }
         }));
     }
     assert!(!is_refusal_final(|_, command| command));

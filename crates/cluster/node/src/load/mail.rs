@@ -2,28 +2,22 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use tideline_model::{
-    Clue, DocId, Document, ErasedScope, Error, ErrorCode, Kin, MailId, MailMessage, MailObjection,
-    MailPurges, PurgedMail, PurgedMailQuery, Result, Schema, ValidatedAccessFilter, Value, Version,
-    names_custodian,
+    DocId, Document, ErasedScope, Error, ErrorCode, MailId, MailMessage, MailObjection, Result, Schema,
+    ValidatedAccessFilter, Value, Version, names_custodian,
 };
-use tideline_state::{ClusterState, Collection};
+use tideline_state::ClusterState;
 
-use super::{Load, LoadOutcome, LoadPlan, Loader, TEXT, from_version_7};
+use super::purged_mail::{Purges, Suspect};
+use super::{Load, LoadOutcome, LoadPlan, Loader, TEXT};
 
 /// The attributes that hold a part of what a message says.
 const CONTENT: [&str; 6] = ["subject", "from", "to", "cc", "bcc", "file_name"];
 const SOURCE: &str = "source";
-
-/// The shards' answers about one plan.
-struct Purges {
-    of_mail: MailPurges,
-    /// The purged ids with the beginnings that were asked for, each with the scopes that it had.
-    ids: BTreeMap<DocId, Vec<PurgedMail>>,
-    /// Under ids of any form, such as those of a load file.
-    by_message_id: BTreeMap<Kin, Vec<PurgedMail>>,
-}
+/// No deeper message is read, and a request's holders may form a ring.
+const MOST_HOLDERS: usize = 100;
 
 impl Loader<'_> {
     /// Takes the copies of purged mail out of what the plan inserts, and the purged ids out of the `refilled`. The rest
@@ -43,8 +37,7 @@ impl Loader<'_> {
         let is_mail = |it: &Document| {
             MailId::parse(it.id.as_str()).is_some()
                 || cluster_state.version() >= Version::V8
-                    && own_message_id(it).is_some_and(|it| it.contains('@'))
-                    && self.sees_all_purges(it, access_filter)
+                    && keyword(it, MailMessage::MESSAGE_ID).is_some_and(|it| it.contains('@'))
         };
         let is_new = |place: usize| plan.verdicts[place].1 == Ok(LoadOutcome::Inserted);
         let new = Vec::from_iter(plan.documents.iter().filter(|&(&place, it)| is_new(place) && is_mail(it)));
@@ -53,57 +46,23 @@ impl Loader<'_> {
         let last_purge = Some(collection.last_purge()).filter(|_| !new.is_empty());
         let mut verdicts = Vec::new();
         if collection.last_purge().0 > 0 && new.len() + refilled.len() > 0 {
-            let mut query = PurgedMailQuery { scopes: Some(BTreeSet::new()), ..PurgedMailQuery::default() };
-            for &(_, document) in &new {
-                let scope = counting_scope(schema, document);
-                for message in load.messages_of(document) {
-                    query.message_ids.extend(spellings(&message));
-                    match (MailId::parse(document.id.as_str()), &mut query.scopes, scope) {
-                        (Some(id), ..) => query.add(id, &message, scope),
-                        (None, Some(scopes), Some(scope)) => _ = scopes.insert(scope.clone()),
-                        (None, scopes, _) => *scopes = None,
-                    }
-                }
-            }
-            for (_, document) in &refilled {
-                query.scopes = None;
-                match MailId::parse(document.id.as_str()) {
-                    Some(id) => query.add(id, &MailMessage::default(), None),
-                    None => {
-                        query.message_ids.extend(load.messages_of(document).flat_map(|it| spellings(&it)))
-                    }
-                }
-            }
-            let purges = self.mail_purges(cluster_state, collection, query).await?;
-            for (&place, document) in new {
+            let by_id =
+                BTreeMap::from_iter(load.records.iter().map(|it| (it.document.id.as_str(), &it.document)));
+            let suspects = Vec::from_iter(new.iter().map(|it| load.suspect(it.1, schema, &by_id)));
+            let rewritten = Vec::from_iter(refilled.iter().map(|it| it.1));
+            let purges = Purges::of(self.node, cluster_state, collection, &suspects, &rewritten).await?;
+            for (&(&place, _), suspect) in new.iter().zip(&suspects) {
                 tokio::task::coop::consume_budget().await;
-                verdicts.extend(self.objection(&purges, document, access_filter).map(|it| (place, it)));
+                verdicts.extend(self.objection(&purges, suspect, access_filter).map(|it| (place, it)));
             }
             // A copy that is stored already may be written over, as by its redaction.
-            let by_message_id = BTreeSet::from_iter(purges.by_message_id.values().flatten().map(|it| &it.id));
-            for (place, Document { id, .. }) in refilled {
-                if purges.ids.contains_key(id) || by_message_id.contains(id) {
-                    verdicts
-                        .push((place, Ok(LoadOutcome::PurgedMail(MailObjection::Copy, Some(id.clone())))));
-                }
+            for (place, Document { id, .. }) in refilled.into_iter().filter(|it| purges.has(&it.1.id)) {
+                verdicts.push((place, Ok(LoadOutcome::PurgedMail(MailObjection::Copy, Some(id.clone())))));
             }
         }
         plan.last_purge = last_purge;
         verdicts.into_iter().for_each(|(place, verdict)| plan.withdraw(place, verdict));
         Ok(())
-    }
-
-    async fn mail_purges(
-        &self,
-        cluster_state: &ClusterState,
-        collection: &Collection,
-        query: PurgedMailQuery,
-    ) -> Result<Purges> {
-        let versions = match cluster_state.version() >= Version::V8 {
-            true => self.node.replication.history.purged_mail(collection, query).await?,
-            false => from_version_7::purged_mail(self.node, cluster_state, collection).await?,
-        };
-        Ok(self.node.env.compute(versions.len() as u64, move || Purges::new(versions)).await)
     }
 
     /// A purge leaves only a scope to try a filter on.
@@ -121,12 +80,10 @@ impl Loader<'_> {
     fn objection(
         &self,
         purges: &Purges,
-        document: &Document,
+        suspect: &Suspect,
         access_filter: Option<&ValidatedAccessFilter<'_>>,
     ) -> Option<Result<LoadOutcome>> {
-        let (load, id) = (&self.load, MailId::parse(document.id.as_str()));
-        let (messages, scope) =
-            (Vec::from_iter(load.messages_of(document)), counting_scope(self.schema(), document));
+        let (load, document) = (&self.load, suspect.document);
         if !self.sees_all_purges(document, access_filter) {
             let message = format!(
                 "{:?} is mail, and this key may not ask whether a copy of it was purged",
@@ -135,64 +92,40 @@ impl Loader<'_> {
             let verdict = load.mail.as_ref().map(|_| LoadOutcome::PurgedMail(MailObjection::Hidden, None));
             return Some(verdict.ok_or(Error::new(ErrorCode::Forbidden, message)));
         }
-        if let Some((objection, original)) = messages.iter().find_map(|it| purges.original(id, it, scope)) {
+        if let Some((objection, original)) = purges.original(suspect) {
             let is_shown = access_filter.is_none() || original.scope != ErasedScope::Unknown;
             return Some(Ok(LoadOutcome::PurgedMail(objection, is_shown.then(|| original.id.clone()))));
         }
-        let doubt = purges
-            .of_mail
-            .doubt(&messages[0], scope)
-            .filter(|_| id.is_some() && load.mail.is_some() && !load.brings_back_untraceable);
+        let doubt = purges.doubt(suspect).filter(|_| load.mail.is_some() && !load.brings_back_untraceable);
         doubt.map(|objection| Ok(LoadOutcome::PurgedMail(objection, None)))
     }
 }
 
-impl Purges {
-    fn new(versions: Vec<PurgedMail>) -> Self {
-        let (mut ids, mut by_message_id) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-        for version in &versions {
-            match version.clue {
-                Clue::Beginning => ids.entry(version.id.clone()).or_default().push(version.clone()),
-                Clue::MessageId(kin) => by_message_id.entry(kin).or_default().push(version.clone()),
-                Clue::Sample(_) => {}
-            }
-        }
-        Self { of_mail: versions.into_iter().collect(), ids, by_message_id }
-    }
-
-    /// Another form of a message may number its attachments otherwise. So the purge of one counts for them all.
-    fn original(
-        &self,
-        id: Option<MailId>,
-        message: &MailMessage,
-        scope: Option<&Value>,
-    ) -> Option<(MailObjection, &PurgedMail)> {
-        id.and_then(|id| self.of_mail.original(id, message, scope)).or_else(|| {
-            let namesakes = spellings(message).into_iter().filter_map(|kin| self.by_message_id.get(&kin));
-            let forms = message.copies.iter().filter(|_| id.is_some_and(|it| !it.part.is_empty()));
-            let parts = forms.filter_map(|it| MailId::parse(it.as_str())).flat_map(|form| {
-                let later = self.ids.range(DocId::from(form.beginning())..);
-                later.take_while(move |it| it.0.as_str().starts_with(form.beginning())).map(|it| it.1)
-            });
-            let scopes = scope.map(|it| BTreeSet::from([it.clone()]));
-            let counting = PurgedMailQuery { scopes, ..PurgedMailQuery::default() };
-            let original = namesakes.chain(parts).flatten().find(|it| counting.counts(&it.scope))?;
-            Some((MailObjection::MessageId, original))
-        })
-    }
-}
-
 impl Load {
-    /// What the request says of the record's family, and of a message that is saved in the record. Then comes the
-    /// Message-ID that the record has itself, as an attached message or one of a load file does. The request has the last
-    /// word on that of the family's own message.
-    fn messages_of(&self, document: &Document) -> impl Iterator<Item = Cow<'_, MailMessage>> {
+    /// The request has the last word on a message. Otherwise its record in the same load has.
+    fn suspect<'a>(
+        &'a self,
+        document: &'a Document,
+        schema: &Schema,
+        by_id: &BTreeMap<&str, &Document>,
+    ) -> Suspect<'a> {
         let own_id = document.id.as_str();
-        let family = MailId::parse(own_id).map_or(own_id, |it| it.message);
-        let [described, saved] = [family, own_id].map(|id| self.mail.as_ref()?.get(id).map(Cow::Borrowed));
-        let own = own_message_id(document).filter(|_| described.is_none() || family != own_id).cloned();
-        let own = own.map(|it| Cow::Owned(MailMessage { message_id: Some(it), ..MailMessage::default() }));
-        [described.unwrap_or_default()].into_iter().chain(saved.filter(|_| family != own_id)).chain(own)
+        let family_id = MailId::parse(own_id).map_or(own_id, |it| it.message);
+        let described = |id: &str| self.mail.as_ref()?.get(id);
+        let message = |id: &str| {
+            let recorded = || Cow::Owned(by_id.get(id).map(|it| MailMessage::of(it)).unwrap_or_default());
+            described(id).map_or_else(recorded, Cow::Borrowed)
+        };
+        let is_attachment = family_id != own_id;
+        let mut messages = vec![(message(family_id), is_attachment)];
+        if is_attachment {
+            let holder_of = |it: &&MailMessage| described(it.holder.as_ref().map(DocId::as_str)?);
+            let holders = successors(described(own_id), holder_of).skip(1).take(MOST_HOLDERS);
+            let own = message(own_id);
+            let is_saved = own.is_saved;
+            messages.extend([(own, is_saved)].into_iter().chain(holders.map(|it| (Cow::Borrowed(it), true))));
+        }
+        Suspect { document, scope: counting_scope(schema, document), messages }
     }
 
     /// Mail is what a document began as. So of the fields in which they `differ`, it leaves those alone that a later
@@ -229,23 +162,12 @@ fn keyword<'a>(document: &'a Document, name: &str) -> Option<&'a String> {
     if let Value::Keyword(word) = document.attributes.get(name)? { Some(word) } else { None }
 }
 
-fn own_message_id(document: &Document) -> Option<&String> {
-    keyword(document, MailMessage::MESSAGE_ID)
-}
-
 /// A message's `source` without its number in a mailbox or its flags in a maildir, which later imports renew.
 fn file_of(document: &Document) -> Option<&str> {
     let source = keyword(document, SOURCE)?;
     let numbered =
         source.rsplit_once('#').filter(|it| it.1.bytes().all(|it| it.is_ascii_digit() || it == b'.'));
     Some(numbered.or(source.rsplit_once(":2,")).map_or(source.as_str(), |it| it.0))
-}
-
-/// The hashes of a Message-ID without its angle brackets and with them, as load files may have it.
-fn spellings(message: &MailMessage) -> Vec<Kin> {
-    let bare =
-        message.message_id.as_deref().map(|it| it.trim_matches(['<', '>'])).filter(|it| it.contains('@'));
-    bare.map(|it| vec![MailMessage::kin_of(it), MailMessage::kin_of(&format!("<{it}>"))]).unwrap_or_default()
 }
 
 /// The one scope whose purges count for a record, if there is one. Each matter has its own copy of a message, but

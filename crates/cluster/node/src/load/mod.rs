@@ -13,12 +13,13 @@
 //! another document under the same id, so it is left out as different unless the load is told to move documents.
 //! A record that names no scope may be such a one too, so it changes no document that has a scope.
 //!
-//! Imported mail has further rules, since the same message can come under many ids. See [`mail`].
+//! Imported mail has further rules, since the same message can come under many ids. See [`mail`] and [`purged_mail`].
 
 mod from_version_6;
 mod from_version_7;
 mod kept;
 mod mail;
+mod purged_mail;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};

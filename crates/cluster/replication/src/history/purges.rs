@@ -35,8 +35,8 @@ impl History {
         query: PurgedMailQuery,
     ) -> Result<Vec<PurgedMail>> {
         let (query, mut asks) = (&Arc::new(query), Vec::new());
-        for (shard_ref, shard) in collection.shards_with_refs().filter(|(_, it)| it.last_purge > Snapshot(0))
-        {
+        let may_have_any = |it: &ShardState| if query.stored.is_some() { it.last_write() } else { it.last_purge } > Snapshot(0);
+        for (shard_ref, shard) in collection.shards_with_refs().filter(|(_, it)| may_have_any(it)) {
             let needs = shard.last_write();
             let read_here = move || self.read_purged_mail(shard_ref, needs, query.clone(), self.peers.me());
             let request = move || Request::PurgedMail(shard_ref, needs, query.clone());

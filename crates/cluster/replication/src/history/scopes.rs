@@ -47,7 +47,7 @@ impl History {
         split: &Split,
         must_be_fresh: bool,
     ) -> Result<Option<LinkedWrite>> {
-        let collection = self.log.cluster_state().collection_by_id(id)?.clone();
+        let collection = self.log.cluster_state().with_next_salts(id)?;
         // A restore takes the chains from its archive.
         let Some(chains) = collection.scope_chains.clone().filter(|_| collection.awaited_end().is_none())
         else {
@@ -294,6 +294,7 @@ fn links_of(steps: &Steps, homes: &[Homes], ids: Option<IdHashes>) -> Result<Lin
         moves,
         homeless,
         has_all_scopes: true,
+        has_own_salts: steps.keys.own_salts_from.is_some(),
     });
     Ok(LinkedWrite { links, ids })
 }

@@ -96,6 +96,7 @@ fn the_filters_hide_no_move_by_a_write_with_too_many_ids() {
         moves: true,
         homeless: None,
         has_all_scopes: true,
+        has_own_salts: true,
     };
     story
         .commit(&Commit { ids: None, scopes: Some(links.clone().into()), ..story.commit_on(&[1, 2]) })
@@ -123,6 +124,7 @@ fn a_write_with_too_many_ids_is_outdated_only_by_a_move_or_by_a_first_home_for_o
         moves: false,
         homeless: None,
         has_all_scopes: true,
+        has_own_salts: true,
     };
     let large_write_stands = |story: &Story, homeless| {
         let scopes = Some(ScopeLinks { homeless: commit_of(story, homeless).ids, ..links.clone() }.into());

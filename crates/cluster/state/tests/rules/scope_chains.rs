@@ -34,8 +34,16 @@ fn extending(story: &Story, chains: Range<usize>, has_all_scopes: bool) -> Commi
     let links =
         chains.map(|it| Link(scope(it / 250), ChainId((it % 250) as u16), Digest::default())).collect();
     let (homes_at, rehomed, homeless) = (story.cases().last_write, None, None);
-    let links =
-        ScopeLinks { links, attributes: 0, homes_at, rehomed, moves: false, homeless, has_all_scopes };
+    let links = ScopeLinks {
+        links,
+        attributes: 0,
+        homes_at,
+        rehomed,
+        moves: false,
+        homeless,
+        has_all_scopes,
+        has_own_salts: true,
+    };
     Commit { scopes: Some(links.into()), ..story.commit_on(&[1, 2]) }
 }
 

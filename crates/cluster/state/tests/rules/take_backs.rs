@@ -64,3 +64,41 @@ fn a_commit_is_refused_once_its_key_or_grant_has_gone() {
         [ErrorCode::Unauthorized, ErrorCode::Overloaded]
     );
 }
+
+#[test]
+fn any_command_is_refused_once_its_credential_has_gone() {
+    let mut story = Story::new();
+    let (key, root) = (Digest::of(b"secret"), Digest::of(b"root"));
+    let mut succession = Succession::default();
+    let mut replace_root = |story: &mut Story, hash| {
+        succession.replace_by(hash);
+        story
+            .log(&Command::Succession(ConfiguredKey::Root, SuccessionStep::Merge(succession.clone())))
+            .unwrap()
+    };
+    let set_grant = |story: &mut Story, grant: Option<Grant>| {
+        let (group, seen) = ("staff".to_owned(), story.state.position());
+        story.log(&Command::SetGrant { group, grant: grant.map(Into::into), seen }).unwrap()
+    };
+    replace_root(&mut story, root);
+    story
+        .log(&Command::CreateKey(ApiKey { name: "ada".into(), hash: key, grant: Grant::EVERYTHING }.into()))
+        .unwrap();
+    let granted_at = set_grant(&mut story, Some(Grant::EVERYTHING));
+    let credentials =
+        [Credential::Key(key), Credential::Root(root), Credential::Grant("staff".into(), granted_at)];
+    let hold = |story: &mut Story, by| {
+        let ticket = Ticket { sender: NodeId(1), session: 1, number: story.length, oldest: 0, digest: None };
+        let hold = Command::PlaceHold { collection: story.cases().id, label: story.length.to_string() };
+        story.log(&Command::Once { ticket, command: hold.into(), by: vec![by] })
+    };
+    assert!(credentials.clone().into_iter().all(|it| hold(&mut story, it).is_ok()));
+    story.log(&Command::RevokeKey("ada".into())).unwrap();
+    replace_root(&mut story, Digest::of(b"next"));
+    set_grant(&mut story, None);
+    assert_eq!(
+        credentials.map(|it| code(hold(&mut story, it))),
+        [ErrorCode::Unauthorized, ErrorCode::Unauthorized, ErrorCode::Overloaded]
+    );
+    assert_eq!(story.cases().holds.len(), 3);
+}

@@ -159,18 +159,17 @@ impl Hearing {
         }
         for (family, id) in purged {
             if !self.leaving.waivers.released.has(&id) {
-                let withholding = self.leaving.withheld.iter().find(|it| it.open_family() == Some(&family.0));
-                let withheld_by = withholding.map(|it| it.source);
-                let value = Some((family.0.clone(), Value::Keyword(family.1.clone())));
-                self.accuse(
-                    Ground { value, withheld_by, ..Ground::new(Cause::PurgedRelative) },
-                    &family,
-                    &id,
-                )
-                .await?;
+                self.accuse(self.unknown_relative(&family), &family, &id).await?;
             }
         }
         self.hear_untraced(untraced).await
+    }
+
+    /// A relative whose marks can't be seen counts as marked.
+    fn unknown_relative(&self, (by, family): &Family) -> Ground {
+        let withholding = self.leaving.withheld.iter().find(|it| it.open_family() == Some(by));
+        let value = Some((by.clone(), Value::Keyword(family.clone())));
+        Ground { value, withheld_by: withholding.map(|it| it.source), ..Ground::new(Cause::PurgedRelative) }
     }
 
     async fn hear_untraced(&mut self, mut untraced: BTreeSet<DocId>) -> Result<()> {
@@ -237,7 +236,15 @@ impl Hearing {
         Ok(marks)
     }
 
-    fn relatives_grounds(&self, sighting: &Sighting, marks: &[&Mark], (by, family): &Family) -> Vec<Ground> {
+    fn relatives_grounds(
+        &self,
+        sighting: &Sighting,
+        marks: &[&Mark],
+        own @ (by, family): &Family,
+    ) -> Vec<Ground> {
+        if sighting.has_left_sight {
+            return Vec::from_iter(self.query.families[by].then(|| self.unknown_relative(own)));
+        }
         let cause = |if_there| if sighting.has_ended { Cause::RemovedRelative } else { if_there };
         let mut passed = sighting.passed.iter().map(|&test| &self.leaving.withheld[test]);
         if let Some(withholding) = passed.find(|it| it.by.as_ref() == Some(by)) {

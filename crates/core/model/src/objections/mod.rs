@@ -98,6 +98,7 @@ pub enum Cause {
     UnseenRelative,
     /// A relative was marked or withheld when it was deleted, moved or given another text.
     RemovedRelative,
+    /// A relative was purged, or had moved out of the caller's scopes by then, so its marks can't be seen.
     PurgedRelative,
     /// Documents have been purged without a record of these families.
     UntracedPurge,

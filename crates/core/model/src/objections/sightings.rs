@@ -48,6 +48,8 @@ pub struct Sighting {
     pub has_ended: bool,
     /// Whether the id has another text by now. It is only set for a leaving document's shown state with marks.
     pub is_rewritten: bool,
+    /// Whether the write that took it out of these families has hidden it from the caller, and so its marks too.
+    pub has_left_sight: bool,
     /// It has none outside the scope.
     pub families: Vec<Family>,
     pub marks: Vec<Mark>,

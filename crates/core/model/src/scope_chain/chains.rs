@@ -49,7 +49,8 @@ impl ScopeChains {
 
     /// Chains that begin after the write `since`, and have no bases yet.
     pub fn new(secret: Digest, since: Snapshot, schema: &Schema, version: Version) -> Self {
-        let keys = Arc::new(ScopeKeys { secret, since, attributes: Vec::new() });
+        let own_salts_from = (version >= Version::V8).then_some(Snapshot(0));
+        let keys = Arc::new(ScopeKeys { secret, since, attributes: Vec::new(), own_salts_from });
         let (settings, missed, table) = (Digest::default(), Arc::default(), Table::new(Vec::new()));
         let mut chains = Self { keys, settings, has_bases: false, has_overflowed: false, missed, table };
         chains.add_attributes(Snapshot(0), schema, version);
@@ -68,6 +69,13 @@ impl ScopeChains {
         let digest = |name| Some(attribute_digest(keys.name_salt(name), name, *schema.attributes.get(name)?));
         let digests = Vec::from_iter(keys.attributes_at(at).filter_map(digest));
         self.settings = settings_digest(schema, keys.since, &digests);
+    }
+
+    /// See [`ScopeKeys::own_salts_from`].
+    pub fn begin_own_salts(&mut self, number: Snapshot) {
+        if self.keys.own_salts_from.is_none() {
+            Arc::make_mut(&mut self.keys).own_salts_from = Some(number);
+        }
     }
 
     pub fn count(&self) -> usize {

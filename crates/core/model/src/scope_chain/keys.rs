@@ -18,6 +18,10 @@ pub struct ScopeKeys {
     /// The attributes in the order in which the collection gained them, each with the position at which it did.
     /// That is 0 for those which it had when the chains began. An attribute's index here is its *place*.
     pub(super) attributes: Vec<(String, Snapshot)>,
+    /// From this write on, the salts of an upsert's fields depend on its own salt, which a purge erases. Those of earlier
+    /// upserts can't, since receipts have signed them. Chains from before cluster version 8 get it from their first write since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub own_salts_from: Option<Snapshot>,
 }
 
 impl std::fmt::Debug for ScopeKeys {
@@ -170,7 +174,8 @@ impl<'a> Tracer<'a> {
     /// Gives `visit` the salt and the bytes of each field of a version: its text, its vectors, and then every attribute
     /// that the collection had. An absent one has no bytes, so nothing shows which documents have a withheld attribute.
     ///
-    /// The salts depend on the upsert's `digest`, so two different versions share none.
+    /// The salts depend on the upsert's `digest`, so two different versions share none. That digest and the secret outlast a
+    /// purge, so only the upsert's own salt keeps its trace from confirming a guess.
     pub fn visit_fields(
         &mut self,
         number: Snapshot,
@@ -179,7 +184,9 @@ impl<'a> Tracer<'a> {
         mut visit: impl FnMut(Salt, &[u8]),
     ) {
         let names = self.keys.attributes_at(number);
-        let salts = self.keys.salts(&[b"f", &digest.0[..]], 2 + names.clone().count());
+        let own = document.salt.filter(|_| self.keys.own_salts_from.is_some_and(|first| first <= number));
+        let own = own.as_ref().map_or(&[][..], |it| &it.0);
+        let salts = self.keys.salts(&[b"f", &digest.0[..], own], 2 + names.clone().count());
         visit(salts[0], document.text.as_bytes());
         self.field.clear();
         self.field.extend((document.passages.len() as u32).to_le_bytes());

@@ -15,7 +15,7 @@ use crate::last_versions::JUDGING_EFFORT;
 use crate::segment::patched::DocumentPatches;
 
 /// The effort of reading one version's attributes, in the units of [`Pacer::spend`].
-const READ_EFFORT: usize = 5000;
+pub(crate) const READ_EFFORT: usize = 5000;
 /// The most memory that one change of an id takes while its history is walked.
 const CHANGE_BYTES: usize = 96;
 /// The verdicts on so many short values are remembered, since most documents have the same few.
@@ -109,8 +109,8 @@ impl<'a> Walk<'a> {
             } else if version.begin <= query.through {
                 let states = self.states(version, &written, pace).await?;
                 let next = successor.as_ref().filter(|(next, _)| version.end == Some(next.begin));
-                if let Some(next) = next.filter(|_| !is_successor_hidden) {
-                    self.draft_departure(&states[0].document, next, pace).await?;
+                if let Some(next) = next {
+                    self.draft_departure(&states[0].document, next, is_successor_hidden, pace).await?;
                 }
                 for state in states {
                     let is_recoded =
@@ -218,11 +218,13 @@ impl<'a> Walk<'a> {
         Ok((own == other).then_some(own.len()))
     }
 
-    /// A write that marks a relative and takes it out of a family counts as if it had marked it first.
+    /// A write that marks a relative and takes it out of a family counts as if it had marked it first. One that hides it
+    /// from the caller counts whatever it has marked, since an objection would otherwise tell of the mark.
     async fn draft_departure(
         &mut self,
         last: &Document,
         (next, written): &(Version, Document),
+        has_left_sight: bool,
         pace: &mut Pacer,
     ) -> Result<()> {
         let query = self.query;
@@ -231,18 +233,19 @@ impl<'a> Walk<'a> {
         }
         let (mut families, kept) = (families_in_scope(last, query), families_in_scope(written, query));
         families.retain(|family| query.seeks(family) && !kept.contains(family));
-        if families.is_empty() || !self.allows(last, pace).await? || !self.allows(written, pace).await? {
+        if families.is_empty() || !self.allows(last, pace).await? {
             return Ok(());
         }
-        let marks = self.marks(written.clone(), pace).await;
-        if marks.is_empty() {
+        let is_seen = !has_left_sight && self.allows(written, pace).await?;
+        let marks = if is_seen { self.marks(written.clone(), pace).await } else { Vec::new() };
+        if marks.is_empty() && !has_left_sight {
             return Ok(());
         }
         let (when, passed) = (When::Earlier, Vec::new());
         self.keep(
             *next,
             next.begin,
-            Sighting { when, has_ended: true, is_rewritten: false, families, marks, passed },
+            Sighting { when, has_ended: true, is_rewritten: false, has_left_sight, families, marks, passed },
         )
     }
 
@@ -274,7 +277,15 @@ impl<'a> Walk<'a> {
         self.keep(
             version,
             at,
-            Sighting { when, has_ended, is_rewritten, families, marks, passed: Vec::new() },
+            Sighting {
+                when,
+                has_ended,
+                is_rewritten,
+                has_left_sight: false,
+                families,
+                marks,
+                passed: Vec::new(),
+            },
         )
     }
 
@@ -331,7 +342,7 @@ impl<'a> Walk<'a> {
 }
 
 /// About how much larger a text is than its stored form.
-const TEXT_GROWTH: usize = 8;
+pub(crate) const TEXT_GROWTH: usize = 8;
 
 /// A relative's values of unknown meaning don't count, since nearly every family has one.
 fn counting(query: &SightingsQuery) -> &'static [Verdict] {

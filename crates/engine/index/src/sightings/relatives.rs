@@ -44,7 +44,8 @@ impl View {
 }
 
 fn can_object(member: &Sightings) -> bool {
-    member.is_hidden_since || member.all.iter().any(|it| !it.marks.is_empty() || !it.passed.is_empty())
+    member.is_hidden_since
+        || member.all.iter().any(|it| it.has_left_sight || !it.marks.is_empty() || !it.passed.is_empty())
 }
 
 impl Walk<'_> {

@@ -71,25 +71,6 @@ pub async fn copies_of(remote: &Remote, fields: &Fields, mut messages: Vec<&Reco
     Ok(copies)
 }
 
-/// The id and the digest of each stored member of the families that stand beside the records.
-pub async fn digests_in(
-    remote: &Remote,
-    fields: &Fields,
-    records: &[(&Record, String)],
-) -> Result<BTreeSet<(DocId, String)>> {
-    let names = ["family", "body_digest"].map(|it| fields.attribute_of(it));
-    let is_stored = names.iter().all(|it| remote.schema.attributes.get(*it) == Some(&AttributeKind::Keyword));
-    let Some((any, _)) = records.first().filter(|_| is_stored) else { return Ok(BTreeSet::new()) };
-    let filter = json!({"in": {names[0]: BTreeSet::from_iter(records.iter().map(|it| &it.1))}});
-    let scopes = (given_scope(remote, fields, any), records.iter().map(|it| it.0));
-    let members = documents_passing(remote, filter, scopes, vec![names[1].to_owned()]).await?;
-    let digest = |it: HitBody| match it.attributes?.remove(names[1])? {
-        Attribute::Keyword(digest) => Some((it.id, digest)),
-        _ => None,
-    };
-    Ok(members.into_iter().filter_map(digest).collect())
-}
-
 /// The file and the number in the `source` of a mailbox's message.
 pub fn name_and_number(source: &str) -> Option<(&str, u64)> {
     let (name, place) = source.rsplit_once('#')?;

@@ -1,35 +1,34 @@
 //! Tells the node what the input says of its messages, and the user why the node keeps one out as purged mail.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::iter::successors;
 
 use anyhow::Result;
 use tideline_api::{LoadRequest, MessageBody, PurgedCopy, Removal};
-use tideline_files::{Fields, is_message_id};
-use tideline_model::{DocId, MailId, MailMessage, MailObjection, Value};
+use tideline_files::Fields;
+use tideline_model::{DocId, MailId, MailMessage, MailObjection};
 
-use super::copies::digests_in;
-use super::records::{Record, family_of};
+use super::records::Record;
 use super::standing::{RECORDS_A_LOOKUP, outline};
 use crate::data::Remote;
 
-/// What a load must be told of this record's message, under that message's id, and of one that is saved in the record,
-/// under its own.
+/// What a load must be told of the messages that this record is, holds or lies in, by their ids.
 pub fn described(fields: &Fields, record: &Record) -> Vec<(String, MessageBody)> {
-    let origin = record.origin();
+    let (origin, family) = (record.origin(), record.family());
     // A purge leaves the hash only of an attribute of this name.
     let name = MailMessage::MESSAGE_ID;
     let is_stored = fields.attribute_of(name) == name && !fields.ignored.iter().any(|it| it == name);
-    let message_id = origin.message_id.as_deref().filter(|_| is_stored).map(str::to_owned);
-    let message =
-        MessageBody { message_id, has_uncertain_ends: origin.has_uncertain_ends, ..MessageBody::default() };
-    let saved = origin.enclosures.saved.get(&place_of(&record.document.id)).filter(|it| is_message_id(it));
-    let saved = saved.map(|it| {
-        (
-            record.document.id.to_string(),
-            MessageBody { message_id: Some(it.clone()), ..MessageBody::default() },
-        )
-    });
-    [(record.family().to_string(), message)].into_iter().chain(saved).collect()
+    let id_at = |place: usize| if place == 0 { family.to_string() } else { format!("{family}.{place:04}") };
+    let holder_of = |place: &usize| origin.enclosures.holders.get(place).copied();
+    let places = successors(Some(place_of(&record.document.id)).filter(|&it| it > 0), holder_of).chain([0]);
+    let describe = |place: usize| {
+        let mut message = origin.enclosures.messages.get(&place).cloned().unwrap_or_default();
+        message.holder = holder_of(&place).map(|it| id_at(it).as_str().into());
+        message.message_id.take_if(|_| place == 0 && !is_stored);
+        message.has_uncertain_ends = place == 0 && origin.has_uncertain_ends;
+        (place == 0 || message != MailMessage::default()).then(|| (id_at(place), message.into()))
+    };
+    places.filter_map(describe).collect()
 }
 
 /// An attachment's number, or 0 for a message.
@@ -58,53 +57,7 @@ pub async fn objections(
         objections
             .extend(remote.load(&request).await?.purged_copies.into_iter().map(|it| (it.id.clone(), it)));
     }
-    spare_siblings(remote, fields, &records, &mut objections).await?;
-    // An attached message comes before its attachments.
-    for record in records {
-        let id = &record.document.id;
-        let holder = record.origin().enclosures.holders.get(&place_of(id));
-        let holder =
-            holder.and_then(|it| objections.get(&DocId::from(&*format!("{}.{it:04}", record.family()))));
-        if let Some(holder) = holder.filter(|it| it.reason == MailObjection::MessageId) {
-            objections.insert(id.clone(), PurgedCopy { id: id.clone(), ..holder.clone() });
-        }
-    }
     Ok(objections)
-}
-
-/// The node objects to all attachments of a message if another form of it has had one purged. Those that this form
-/// still has are not that one.
-async fn spare_siblings(
-    remote: &Remote,
-    fields: &Fields,
-    records: &[&Record],
-    objections: &mut BTreeMap<DocId, PurgedCopy>,
-) -> Result<()> {
-    let form_of = |record: &Record| {
-        let objection =
-            objections.get(&record.document.id).filter(|it| it.reason == MailObjection::MessageId)?;
-        let purged =
-            objection.of.as_ref().filter(|it| MailId::parse(it.as_str()).is_some() && place_of(it) > 0)?;
-        // A message that is or lies in the record may be the cause too.
-        let is_plain = !record.document.attributes.contains_key(MailMessage::MESSAGE_ID)
-            && described(fields, record).len() == 1
-            && objections.get(&record.family()).is_none_or(|it| it.reason != MailObjection::MessageId);
-        (is_plain && place_of(purged) != place_of(&record.document.id)).then(|| family_of(purged).to_owned())
-    };
-    let doubted = Vec::from_iter(records.iter().filter_map(|&it| Some((it, form_of(it)?))));
-    let name = fields.attribute_of("body_digest");
-    let mut kept = digests_in(remote, fields, &doubted).await?;
-    // A slip sheet may have the digest of what it stands for.
-    let purged = BTreeSet::from_iter(objections.values().filter_map(|it| it.of.as_ref()));
-    kept.retain(|it| !purged.contains(&it.0));
-    let kept = BTreeSet::from_iter(kept.into_iter().map(|(id, digest)| (family_of(&id).to_owned(), digest)));
-    for (Record { document, .. }, form) in doubted {
-        if matches!(document.attributes.get(name), Some(Value::Keyword(own)) if kept.contains(&(form, own.clone())))
-        {
-            objections.remove(&document.id);
-        }
-    }
-    Ok(())
 }
 
 /// Why the record is a bad one. It is `None` for a custodian's own purged mail, which is only counted. Another
@@ -124,7 +77,9 @@ pub fn complaint(PurgedCopy { id, reason, of }: &PurgedCopy, has_custodian: bool
         MailObjection::Copy => {
             format!("it was purged{under}, from another file or with another --set. {IF_WANTED}")
         }
-        MailObjection::MessageId => format!("mail with its Message-ID was purged{under}. {IF_WANTED}"),
+        MailObjection::MessageId => format!(
+            "mail with its Message-ID was purged{under}, or, if either lacks one, with its sender, date and length. {IF_WANTED}"
+        ),
         MailObjection::OlderId => format!(
             "it may be mail that was purged under an id of release 0.8.0 or earlier, which is known only by its \
              first file and --set. {IF_NONE}"

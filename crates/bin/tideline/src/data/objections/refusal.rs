@@ -106,7 +106,7 @@ impl Reason {
                 self.for_relatives(command)
             ),
             Cause::RemovedRelative | Cause::PurgedRelative => format!(
-                "some of the documents had relatives that were purged, or deleted with a mark, or replaced with one ({holders}).\n{}",
+                "some of the documents had relatives that were purged, or deleted with a mark, or replaced with one, or moved out of this key's scopes ({holders}).\n{}",
                 self.for_removed(command)
             ),
             Cause::UntracedPurge => format!(

@@ -1,0 +1,233 @@
+//! The one rule by which a new record is purged mail: it is, holds or lies in a message of which some form has been purged.
+//!
+//! The forms of a message are all versions that ever had its stem, its Message-ID or its envelope, whatever became of them.
+//! They may number their attachments otherwise, so the purge of one attachment counts for all that its own form doesn't still have.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_model::{
+    Clue, DocId, Document, ErasedScope, Filter, Kin, MailId, MailMessage, MailObjection, PurgedMail,
+    PurgedMailQuery, Remainder, Result, Value, Version,
+};
+use tideline_state::{ClusterState, Collection};
+
+use super::from_version_7;
+use crate::Node;
+
+/// A new record of mail.
+pub(super) struct Suspect<'a> {
+    pub document: &'a Document,
+    /// The only scope whose purges count for it, if there is one.
+    pub scope: Option<&'a Value>,
+    /// The messages that it is, holds or lies in, from that of its family on. Each comes with whether the record may be or hold
+    /// one of its attachments.
+    pub messages: Vec<(Cow<'a, MailMessage>, bool)>,
+}
+
+/// The shards' answers about one plan.
+#[derive(Default)]
+pub(super) struct Purges {
+    /// The purged ids that the shards have listed, each with the scopes that it had.
+    ids: BTreeMap<DocId, Vec<PurgedMail>>,
+    by_kin: BTreeMap<Kin, Vec<PurgedMail>>,
+    /// The ids of the versions with a hash, which need not be purged.
+    stored: BTreeMap<Kin, BTreeSet<DocId>>,
+    samples: BTreeMap<Remainder, Vec<ErasedScope>>,
+}
+
+impl Suspect<'_> {
+    fn id(&self) -> Option<MailId<'_>> {
+        MailId::parse(self.document.id.as_str())
+    }
+
+    fn counts(&self, purged_from: &ErasedScope) -> bool {
+        match (self.scope, purged_from) {
+            (Some(scope), ErasedScope::Known(value)) => value.as_ref() == Some(scope),
+            _ => true,
+        }
+    }
+
+    /// The messages of which it may be or hold an attachment.
+    fn holders(&self) -> impl Iterator<Item = &MailMessage> + Clone {
+        self.messages.iter().filter(|it| it.1).map(|it| &*it.0)
+    }
+}
+
+impl Purges {
+    /// `rewritten` are records whose own ids may have been purged.
+    pub async fn of(
+        node: &Node,
+        cluster_state: &ClusterState,
+        collection: &Collection,
+        suspects: &[Suspect<'_>],
+        rewritten: &[&Document],
+    ) -> Result<Self> {
+        let purges = Self::default();
+        if cluster_state.version() < Version::V8 {
+            return Ok(purges
+                .with(node, from_version_7::purged_mail(node, cluster_state, collection).await?)
+                .await);
+        }
+        let ask = async |purges: Self, query| {
+            Result::Ok(
+                purges.with(node, node.replication.history.purged_mail(collection, query).await?).await,
+            )
+        };
+        let first = first_query(suspects, rewritten);
+        let scopes = first.scopes.clone();
+        let mut purges = ask(purges, first).await?;
+        let holders = Vec::from_iter(suspects.iter().flat_map(Suspect::holders));
+        let has_purged_attachments =
+            [Remainder::Attachment, Remainder::OlderId].iter().any(|it| purges.samples.contains_key(it));
+        if holders.is_empty() || !has_purged_attachments {
+            return Ok(purges);
+        }
+        let (kin, forms) = (
+            holders.iter().flat_map(|it| it.sought()).collect(),
+            MailMessage::forms_of(holders.iter().copied()),
+        );
+        purges =
+            ask(purges, PurgedMailQuery { kin, stored: Some(forms), ..PurgedMailQuery::default() }).await?;
+        let beginnings = BTreeSet::from_iter(purges.stored.values().flatten().filter_map(beginning));
+        if !beginnings.is_empty() {
+            purges =
+                ask(purges, PurgedMailQuery { beginnings, scopes, ..PurgedMailQuery::default() }).await?;
+        }
+        match purges.query_for_siblings(suspects) {
+            Some(query) => ask(purges, query).await,
+            None => Ok(purges),
+        }
+    }
+
+    async fn with(mut self, node: &Node, versions: Vec<PurgedMail>) -> Self {
+        let effort = versions.len() as u64;
+        let add = move || {
+            versions.into_iter().for_each(|version| self.add(version));
+            self
+        };
+        node.env.compute(effort, add).await
+    }
+
+    fn add(&mut self, version: PurgedMail) {
+        match version.clue {
+            Clue::Beginning => self.ids.entry(version.id.clone()).or_default().push(version),
+            Clue::Kin(kin) => {
+                self.ids.entry(version.id.clone()).or_default().push(version.clone());
+                self.by_kin.entry(kin).or_default().push(version);
+            }
+            Clue::Stored(kin) => _ = self.stored.entry(kin).or_default().insert(version.id),
+            Clue::Sample(remainder) => {
+                let scopes = self.samples.entry(remainder).or_default();
+                scopes.extend(Some(version.scope).filter(|it| !scopes.contains(it)));
+            }
+        }
+    }
+
+    /// Asks which of the attachments that may be purged ones are stored.
+    fn query_for_siblings(&self, suspects: &[Suspect]) -> Option<PurgedMailQuery> {
+        let doubted = suspects.iter().filter(|it| self.attachments_like(it).next().is_some());
+        let doubted = Vec::from_iter(doubted.map(|it| it.document));
+        let kin = BTreeSet::from_iter(doubted.iter().filter_map(|it| MailMessage::content_of(it)));
+        let values =
+            BTreeSet::from_iter(doubted.iter().filter_map(|it| it.attributes.get(MailMessage::BODY_DIGEST)));
+        let stored = Filter::In {
+            attribute: MailMessage::BODY_DIGEST.into(),
+            values: values.into_iter().cloned().collect(),
+        };
+        (!kin.is_empty()).then(|| PurgedMailQuery { kin, stored: Some(stored), ..PurgedMailQuery::default() })
+    }
+
+    pub fn has(&self, id: &DocId) -> bool {
+        self.ids.contains_key(id)
+    }
+
+    /// The purged version that the record is or may be a copy of. One with the same `--set` comes first, since leaving that
+    /// out needs no remark.
+    pub fn original<'a>(&'a self, suspect: &'a Suspect) -> Option<(MailObjection, &'a PurgedMail)> {
+        let part = suspect.id().map_or("", |it| it.part);
+        let in_its_place = |form: MailId<'a>| {
+            self.members(form)
+                .filter(move |it| suspect.counts(&it.1.scope) && ["", part].contains(&it.0.part))
+        };
+        let copy = suspect.id().and_then(|id| in_its_place(id).min_by_key(|it| !it.0.has_set_of(id)));
+        let namesakes =
+            suspect.messages.iter().flat_map(|it| it.0.sought()).filter_map(|kin| self.by_kin.get(&kin));
+        let copies = suspect.messages[0].0.copies.iter().filter_map(|it| MailId::parse(it.as_str()));
+        let mut others = (namesakes.flatten().filter(|it| suspect.counts(&it.scope)))
+            .chain(copies.flat_map(in_its_place).map(|it| it.1).filter(|it| !it.id.as_str().contains('.')))
+            .chain(self.attachments_like(suspect).filter(|it| !self.still_has(it.0, suspect)).map(|it| it.1));
+        copy.map(|it| (MailObjection::Copy, it.1))
+            .or_else(|| Some((MailObjection::MessageId, others.next()?)))
+    }
+
+    /// The purged members of the families that have this id's beginning.
+    fn members<'a>(&'a self, id: MailId<'a>) -> impl Iterator<Item = (MailId<'a>, &'a PurgedMail)> {
+        let later = self
+            .ids
+            .range(DocId::from(id.beginning())..)
+            .take_while(move |it| it.0.as_str().starts_with(id.beginning()));
+        let parsed = later.flat_map(|it| it.1).filter_map(|it| Some((MailId::parse(it.id.as_str())?, it)));
+        parsed.filter(move |it| it.0.beginning() == id.beginning())
+    }
+
+    /// The purged attachments of other forms of the record's messages. Those of an attached message come after it.
+    fn attachments_like<'a>(
+        &'a self,
+        suspect: &'a Suspect,
+    ) -> impl Iterator<Item = (MailId<'a>, &'a PurgedMail)> {
+        let forms = suspect.holders().flat_map(|message| {
+            let stored = message.sought().into_iter().filter_map(|kin| self.stored.get(&kin));
+            stored.flatten().chain(&message.copies).filter_map(|it| MailId::parse(it.as_str()))
+        });
+        // The same bytes have the same numbers.
+        let forms = forms.filter(|form| {
+            !form.part.is_empty() || suspect.id().is_none_or(|id| id.beginning() != form.beginning())
+        });
+        let after = |form: MailId<'a>| {
+            self.members(form).filter(move |it| (it.0.part.len(), it.0.part) > (form.part.len(), form.part))
+        };
+        forms.flat_map(after).filter(|it| suspect.counts(&it.1.scope))
+    }
+
+    /// Whether the family of the `purged` attachment has another with the record's content. A slip sheet may have the digest of
+    /// what it stands for, so a purged id doesn't count.
+    fn still_has(&self, purged: MailId, suspect: &Suspect) -> bool {
+        let alike = MailMessage::content_of(suspect.document).and_then(|kin| self.stored.get(&kin));
+        let later = alike.into_iter().flat_map(|it| it.range(DocId::from(purged.message)..));
+        later.take_while(|id| id.as_str().starts_with(purged.message)).any(|id| !self.has(id))
+    }
+
+    /// Why the record may have been purged although it has no [`Self::original`].
+    pub fn doubt(&self, suspect: &Suspect) -> Option<MailObjection> {
+        let message = suspect.id().map(|_| &suspect.messages[0].0)?;
+        match self.samples.iter().find(|(_, scopes)| scopes.iter().any(|it| suspect.counts(it)))?.0 {
+            Remainder::OlderId => Some(MailObjection::OlderId),
+            _ if message.has_uncertain_ends => Some(MailObjection::Changed),
+            Remainder::More | Remainder::Attachment if message.message_id.is_some() => None,
+            _ => message.may_have_changed.then_some(MailObjection::Changed),
+        }
+    }
+}
+
+fn first_query(suspects: &[Suspect], rewritten: &[&Document]) -> PurgedMailQuery {
+    let messages = || suspects.iter().flat_map(|it| &it.messages).map(|it| &*it.0);
+    let own = suspects.iter().map(|it| it.document).chain(rewritten.iter().copied());
+    let ids = own.map(|it| &it.id).chain(messages().flat_map(|it| &it.copies));
+    let named =
+        rewritten.iter().filter(|it| beginning(&it.id).is_none()).flat_map(|it| MailMessage::of(it).sought());
+    PurgedMailQuery {
+        beginnings: ids.filter_map(beginning).collect(),
+        kin: messages().flat_map(MailMessage::sought).chain(named).collect(),
+        stored: None,
+        scopes: suspects
+            .iter()
+            .map(|it| it.scope.cloned())
+            .collect::<Option<_>>()
+            .filter(|_| rewritten.is_empty()),
+    }
+}
+
+fn beginning(id: &DocId) -> Option<String> {
+    MailId::parse(id.as_str()).map(|it| it.beginning().to_owned())
+}
