@@ -243,6 +243,8 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [One judge of what may leave](one-judge.md)
 - [A salvage goes by the uid and the hash chain](salvage-by-uid-and-chain.md)
 - [The load keeps purged mail out](the-load-keeps-purged-mail-out.md)
+- [The forms of a message](forms-of-a-message.md)
+- [Salts that a purge erases](own-salts.md)
 - [One function decides whose a backup is](whose-backup-it-is.md)
 - [An archive has an id, and only write-once records](write-once-records.md)
 

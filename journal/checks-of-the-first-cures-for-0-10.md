@@ -49,7 +49,6 @@ For the searches, the first suspect is that threads now give their freed pages b
 - On a store without deletion, plain records of keys stay after `--recipient`.
 - A closing's step that is retried after a node's death keeps its date, and may end as `outcome_unknown`.
 - After a lost answer, a drop and a new collection of that name, the Python client of 0.9.0 retries for minutes.
-- A tag such as `Priv2` in `thread_links` passes for a Message-ID.
 - `as_user(key=None)` acts with the service's own key, and a closing that outlasts its caller's token may never end.
 - A changed root hash on a node that was cut off may override a later replacement.
 - Only a test keeps unlimited rooms out of a node, and a reservation that was given no room fails beyond a small size.

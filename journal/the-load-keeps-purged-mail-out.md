@@ -37,7 +37,8 @@ An attachment has no Message-ID. So the import also names the stored messages th
 Older purges have left no hash. For them the import doubts the new messages of a file once a stored message of that file turns up with other bytes, and every message whose stem covers its flags.
 A first design doubted those messages in any case. But then the only flag that lets new mail in, `--new-mail`, also doubles the rewritten ones. So they are doubted only if the node says that the scope has such a purge.
 
-Two cases stay open, in which the collection holds nothing that ties the input to the purge. One is mail that 0.9.0 purged, in other bytes and from a file of which nothing is stored. The other is the same for a message without a Message-ID.
+One case stays open, in which the collection holds nothing that ties the input to the purge: mail that 0.9.0 purged, in other bytes and from a file of which nothing is stored.
+[A later entry](forms-of-a-message.md) has attachments, and messages without a Message-ID.
 
 A purge that was taken back for one copy used to free all others. It no longer does, since a node can't tell the message that came back from a slip sheet.
 

@@ -486,6 +486,9 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [Replacing mail restored a redacted source](import-and-export/bug-replacing-mail-restores-a-source.md)
 - [A tag with a digit in `thread_links` stopped no export](import-and-export/bug-tag-with-a-digit-in-thread-links.md)
 - [`w5` and `within 5` in a term list were searched as phrases](import-and-export/bug-loose-distance-is-a-phrase.md)
+- [A purged attachment came back in a forward, or after its message had changed](import-and-export/bug-purged-attachment-in-another-form.md)
+- [Purged mail without a Message-ID came back in other bytes](import-and-export/bug-purged-mail-without-a-message-id.md)
+- [A key with a filter loaded a purged message from a load file](import-and-export/bug-filtered-key-loads-a-purged-message.md)
 
 ## Archives, receipts and purges
 
@@ -677,6 +680,9 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A late copy of a hold's placing revived it](archives-and-purges/bug-copy-revives-a-hold.md)
 - [The last release could not restore a closed matter whose holds had changed](archives-and-purges/bug-way-back-lacks-closed-matters.md)
 - [A second site's pattern left out a matter that had not arrived](archives-and-purges/bug-pattern-lacks-a-matter.md)
+- [An archive confirmed a guess at a purged document, despite its salt](archives-and-purges/bug-trace-confirms-a-guess.md)
+- [A node that was down was removed with its quarantined files](archives-and-purges/bug-silent-node-is-removed-with-its-quarantine.md)
+- [A drop passed although an archive still had purged text](archives-and-purges/bug-drop-passes-an-archive-with-purged-text.md)
 
 ## Access and connections
 
@@ -772,6 +778,9 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A root key that was replaced before the log had any hash came back](access/bug-upgrade-revives-a-replaced-key.md)
 - [A token of the provider's new key got a final 401 while the provider was down or slow](access/bug-valid-token-refused-for-good.md)
 - [A write in a paused node outlasted its key's revocation](access/bug-write-outlasts-its-revocation.md)
+- [A change in a paused node outlasted its key's revocation](access/bug-change-outlasts-its-revocation.md)
+- [A tag from a grant that had ended kept a privileged document readable](access/bug-tag-from-an-ended-grant.md)
+- [The console gave a late write a new date](access/bug-console-dates-a-late-write-anew.md)
 
 ## Memory and time
 

@@ -6,8 +6,8 @@
 
 **Cause.** An ended version was judged without its successor's marks.
 
-**Fix.** The marks of the write that takes a document out of a family count for that family. It stays open for a key that may not see the new version, since an objection would tell it of the mark.
+**Fix.** The marks of the write that takes a document out of a family count for that family. If a key may not see the new version, the move counts whether or not it has marked anything, since an objection would otherwise tell of the mark.
 
 **Test.** `test_a_write_that_marks_a_message_and_takes_it_away_keeps_its_family_back` in `tests/test_exports_after_changes.py`.
 
-**Cost.** No more is read.
+**Cost.** No more is read. A key with scopes needs `--released` for the rest of a family of which one member has left its scopes, and learns that this was no deletion.

@@ -6,8 +6,8 @@
 
 **Cause.** Any value with a digit was taken for a Message-ID.
 
-**Fix.** Without an `@`, it must also have no space.
+**Fix.** Without an `@`, it must have nine digits, no space and no word of privilege. A first fix asked only for no space, and let `Priv2` pass.
 
 **Test.** `test_a_tag_of_privilege_in_thread_links_stops_an_export` in `tests/test_exports_after_changes.py`.
 
-**Cost.** None. A tag such as `Priv2` still passes for a Message-ID.
+**Cost.** A short Message-ID without a host that begins like `ac2` stops an export until it is waived.
