@@ -126,6 +126,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [A quarter of a billion documents](a-quarter-billion.md): a capacity model from measured parts, and what separate machines made of it.
 - [A million documents a core](a-million-documents-a-core.md): the target's density on separate machines, and the rate of 99 larger ones.
 - [Where the time goes](where-the-time-goes.md): a load and its searches on 99 machines, beside the hardware's limits.
+- [Where a full node's time goes](where-a-full-nodes-time-goes.md): four cores and 5 million documents, by cause and beside the limit.
 - [A day of review on thirty machines](a-day-on-thirty-machines.md): one collection, and one for each matter.
 - [Losing a machine](losing-a-machine.md): five causes of a slow tail under faults, chains of relief, rehearsals, shares for a starved node, and cures that lost.
 - [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and seven predictions.

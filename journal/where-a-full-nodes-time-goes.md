@@ -1,0 +1,58 @@
+# Where a full node's time goes
+
+A node of the target has four cores and 5 million documents. With release 0.9.0 a search of the mix took 2.3 to 2.7 ms of its CPU with VNNI, which is four times the limit, and it held 1,350 searches a second.
+Its cores were computing, so each must be given less to do, and the slowest searches were those with a vector that came in a burst.
+
+## Method
+
+`one_of_many --memory-mib 6000 --delay-ms 30` ran one real node of 400, with four shards of the shape `embedding`, and checked every answer. It has no network and no idle replicas, and all files were cached.
+The processor was an Intel Xeon (Emerald Rapids) at 2.5 GHz. The node had four cores to itself, but builds on the others shared its cache and memory, and its speed wandered by a fifth.
+
+The programs have the profile `inspect` and frame pointers. 0.9.0 is 3e9ccc0e, with two later changes to the example: `--writes`, and keyword scans that guess their statistics.
+
+## The limit
+
+| ms of CPU for a search of the mix | VNNI | AVX2 | how it was counted |
+|---|---|---|---|
+| Multiplying | 0.44 | 1.01 | 131 million products, at the 300 and 130 billion a second of a bare loop. They were counted under the final cutoff on 2.5 million documents, and doubled. |
+| Rotating the query | 0.03 | 0.03 | Half of the searches read one basis of 590 KB, at the 10 GB a second that a core streams here. |
+| Keywords | 0.12 | 0.12 | An estimate, and no count: 0.05 ms for 1.25 million documents, 0.02 in a matter, and 0.2 for a sum. |
+| **All** | **0.59** | **1.16** | Streaming the planes overlaps with multiplying, if a pass has company. |
+
+## The causes
+
+The node was saturated by 768 clients. Each call stack of `perf` was given one cause, by the names of its functions, and the shares were applied to the steps before and after the profile.
+
+| µs for a search of the mix | 0.9.0, VNNI | 0.9.0, AVX2 |
+|---|---|---|
+| The dense kernel, with transposing and fetching | 931 | 2,263 |
+| Pairs, outliers and `f32` rows | 246 | 352 |
+| Work for each search and slice | 286 | 275 |
+| Keywords: scoring, lists, statistics | 311 | 301 |
+| A sum's texts | 154 | 149 |
+| Scouting | 53 | 51 |
+| Rotating the query, for four bases | 122 | 153 |
+| The visit: frames, wake-ups, jobs, played coordinators | 325 | 353 |
+| **All** | **2,430** | **3,900** |
+| Four steps of 10 s, in ms | 2.28 to 2.74 | 3.62 to 4.17 |
+
+The cores were 97 to 99% busy. The kernel had 3% of that and allocation 2%, and at most one search in a hundred read from the disk.
+
+## The waits
+
+This is an open loop with VNNI, in three steps of 20 s, beside four writes a second. That is one node's share of 200, with three replicas.
+
+| ms, at 1,350 a second | half | 90% | 99% | share of the slowest 1% |
+|---|---|---|---|---|
+| Keywords | 2 | 5 | 12 | none |
+| A vector | 81 | 230 | 316 | 43% |
+| A weighted sum | 81 | 235 | 320 | 20% |
+| Rank fusion | 102 | 255 | 340 | 37% |
+| All | 23 | 176 | 310 | |
+
+**Why the last were last:** 814 of the slowest 816 were due in the one second of five that has 1.5 times the rate. A search in one matter waited as long as one of everything, so it is the queue and not their own work.
+At 1,500 a second the node no longer caught up between bursts, and the p99 was 1,227, 1,318 and 3,517 ms.
+
+## A wrong first table
+
+Our first build had 16 units and no LTO, so that it rebuilt quickly. That left the closures of SIMD code out of line. Outliers then cost 198 µs in place of 38, and the mix about 2.9 ms. Profile only what is built like a release.
