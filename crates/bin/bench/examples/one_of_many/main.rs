@@ -10,6 +10,7 @@
 //! no relays. Every answer must equal, down to its floor, the one that the node gives without quota or cutoff.
 
 mod others;
+mod pilots;
 mod scan;
 mod shard;
 mod writes;
@@ -33,6 +34,7 @@ use tideline_scan::Engine;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+use pilots::Pilots;
 use scan::{Mode, Scan, Sent};
 use shard::Shard;
 use writes::Writes;
@@ -57,9 +59,9 @@ struct Arguments {
     /// The instruction set of the scans, such as Avx2 [default: the best]
     #[arg(long)]
     isa: Option<String>,
-    /// The cutoffs, in turn: none, streamed, lost, final (handed over with the request), or a number, which hands
-    /// over the score at that multiple of k
-    #[arg(long, value_delimiter = ',', default_value = "none,streamed,final")]
+    /// The cutoffs, in turn: none, streamed, lost, pilots, final (handed over with the request), or a number, which
+    /// hands over the score at that multiple of k. As in a cluster, none is streamed to a keyword scan that guesses
+    #[arg(long, value_delimiter = ',', default_value = "streamed,pilots")]
     cutoffs: Vec<String>,
     /// The time from a report to its cutoff
     #[arg(long, default_value_t = 10)]
@@ -101,6 +103,7 @@ struct Bench {
     /// Each step goes on with the next searches, so that no cache helps until all have been used.
     sent: AtomicUsize,
     writes: Writes,
+    pilots: Pilots,
     delay: Duration,
     step: Duration,
 }
@@ -178,7 +181,8 @@ impl Bench {
         let writes = Writes::prepare(&shard.node, arguments.writes, hits).await?;
         let (delay, step) =
             (Duration::from_millis(arguments.delay_ms), Duration::try_from_secs_f64(arguments.seconds)?);
-        Ok(Self { shard, searches, sent: AtomicUsize::new(0), writes, delay, step })
+        let pilots = Pilots::new(arguments.nodes, arguments.clients.is_none());
+        Ok(Self { shard, searches, sent: AtomicUsize::new(0), writes, pilots, delay, step })
     }
 
     async fn highest_passing_step(self: &Arc<Self>, mode: Mode) -> Result<Step> {
@@ -234,7 +238,9 @@ impl Bench {
 
     async fn search(self: Arc<Self>, mode: Mode, due: Instant) -> Result<(Duration, Vec<Sent>)> {
         let scans = &self.searches[self.sent.fetch_add(1, Relaxed) % self.searches.len()];
-        let sent = try_join_all(scans.iter().map(|scan| scan.run(&self.shard, mode, self.delay))).await?;
+        let sent =
+            try_join_all(scans.iter().map(|scan| scan.run(&self.shard, &self.pilots, mode, self.delay)))
+                .await?;
         Ok((due.elapsed(), sent))
     }
 }

@@ -6,7 +6,7 @@
 
 use tideline_corpus::SeededRng;
 use tideline_model::{NodeId, RankKey, Score, ShardId};
-use tideline_protocol::{AttemptId, Order, Ranker, Reply, Round, ScanProgress};
+use tideline_protocol::{AttemptId, Ending, Order, Pruning, Ranker, Reply, Round, ScanProgress};
 
 /// The tail goes through the real shard's scores at these two ranks.
 const FITTED_RANKS: [f64; 2] = [4.0, 128.0];
@@ -53,6 +53,33 @@ impl Others {
             self.0.iter().map(|it| Score::new(it.score)).chain(real.iter().map(|it| it.score)),
         );
         (rank <= scores.len()).then(|| *scores.select_nth_unstable_by(rank - 1, |a, b| b.cmp(a)).1)
+    }
+
+    /// The cutoff that `ranker` hands to the other nodes, once enough of its pilots have ended.
+    pub fn play_pilots(&self, mut ranker: Ranker) -> Option<RankKey> {
+        ranker.advance();
+        for (node, attempt, order) in ranker.dispatch().take_orders() {
+            let Order::Ask(ask) = order else { continue };
+            let own = self.0.iter().enumerate().filter(|(_, it)| it.node == node.0);
+            let key = |(place, it): (usize, &Document)| RankKey {
+                score: Score::new(it.score),
+                id: place.to_string().into(),
+            };
+            let mut hits = Vec::from_iter(own.map(key));
+            for request in ask.shard_requests {
+                ranker.receive(
+                    node,
+                    attempt,
+                    Reply::Ended(request.shard, std::mem::take(&mut hits), Ending::default()),
+                );
+            }
+            ranker.advance();
+            if let Some((.., Order::Ask(ask))) = ranker.dispatch().take_orders().pop() {
+                let (Pruning::Advised { cutoff, .. } | Pruning::Proven(cutoff)) = ask.pruning;
+                return cutoff;
+            }
+        }
+        None
     }
 
     /// What `ranker` orders once the scans have got to each milestone, and to their end. If they send seeds first, those

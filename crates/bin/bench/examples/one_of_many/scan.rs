@@ -1,15 +1,18 @@
 //! One scan of a search, prepared so that playing its coordinator takes almost no CPU while it is measured.
 
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_corpus::SeededRng;
 use tideline_model::{DocId, RankKey, Ranking, Score, ShardQuery};
-use tideline_protocol::{NodeRequest, Order, Pruning, Ranker, RankingGoal, Round, ScanProgress, Task};
+use tideline_protocol::{
+    NodeRequest, Order, Pruning, Ranker, RankingGoal, Requester, Round, ScanProgress, Scoring, Task,
+};
 use tideline_transport::encode;
 
 use crate::others::{Others, Shortfall};
+use crate::pilots::{Class, Pilots};
 use crate::shard::{Scanned, Shard};
 
 /// How many of the real shard's hits are found beforehand, beyond twice its share of k.
@@ -24,6 +27,8 @@ pub enum Mode {
     Streamed,
     /// The shard reports, but no cutoff arrives.
     Lost,
+    /// The shard is a pilot, which has only its quota, or else its request carries the pilots' cutoff.
+    Pilots,
     /// The request carries the score at this many times the rank k.
     Handed(f64),
 }
@@ -36,10 +41,11 @@ impl FromStr for Mode {
             "none" => Self::None,
             "streamed" => Self::Streamed,
             "lost" => Self::Lost,
+            "pilots" => Self::Pilots,
             "final" => Self::Handed(1.0),
-            _ => {
-                Self::Handed(name.parse().context("expected none, streamed, lost, final or a multiple of k")?)
-            }
+            _ => Self::Handed(
+                name.parse().context("expected none, streamed, lost, pilots, final or a multiple of k")?,
+            ),
         })
     }
 }
@@ -53,7 +59,8 @@ pub struct Scan {
     known: Vec<RankKey>,
     /// The score of the whole corpus's k-th hit.
     last_score: Option<Score>,
-    handed: Vec<(Mode, Score)>,
+    class: Class,
+    handed: Vec<(Mode, RankKey)>,
     orders: Vec<(u16, Order)>,
 }
 
@@ -77,6 +84,7 @@ impl Scan {
         let goal = RankingGoal { k, sums: None, side: query.ranking.side() };
         let mut ranker =
             Ranker::new(shard.plan(&Task::ScanWhole(query.clone()), nodes)?, goal).streaming_cutoffs();
+        let piloted = ranker.clone().with_pilots(0, seed, 1);
         ranker.advance();
         let (.., Order::Ask(mut request)) = ranker.dispatch().take_orders().swap_remove(0) else {
             bail!("a round begins with its requests")
@@ -89,10 +97,16 @@ impl Scan {
         let others = Others::like(&known, k, nodes, &mut SeededRng::new(&[seed]));
         let handed = modes.iter().filter_map(|&mode| match mode {
             Mode::Handed(multiple) => {
-                Some((mode, others.score_of_rank(&known, (f64::from(k) * multiple) as usize)?))
+                let score = others.score_of_rank(&known, (f64::from(k) * multiple) as usize)?;
+                Some((mode, RankKey::just_below(score)))
             }
+            Mode::Pilots => Some((mode, others.play_pilots(piloted.clone())?)),
             _ => None,
         });
+        let class = (query.ranking.side(), query.filter.is_some());
+        // A guess for as many shards as the node has is exact, and costs what any other does.
+        request.scoring =
+            matches!(query.ranking, Ranking::Text(_)).then_some(Scoring::Guessed(shards / nodes));
         let statistics = match query.ranking {
             Ranking::Sum { text, .. } => {
                 Some(NodeRequest { task: encode(&Task::Statistics(text)), ..request.clone() })
@@ -106,6 +120,7 @@ impl Scan {
             shards,
             known,
             last_score,
+            class,
             handed,
             orders: others.play(ranker, nodes, shortfall, seeded),
         })
@@ -116,13 +131,20 @@ impl Scan {
     }
 
     /// Runs the scan, and its repair if the proof would ask for one. It fails if the shard's answer is wrong.
-    pub async fn run(&self, shard: &Shard, mode: Mode, delay: Duration) -> Result<Sent> {
+    pub async fn run(&self, shard: &Shard, pilots: &Pilots, mode: Mode, delay: Duration) -> Result<Sent> {
         if let Some(statistics) = &self.statistics {
             shard.ask(statistics.clone(), delay, |_| None).await?;
         }
-        let cutoff = self.handed.iter().find(|it| it.0 == mode).map(|it| RankKey::just_below(it.1));
-        let is_streamed = matches!(mode, Mode::Streamed | Mode::Lost);
-        let with = |pruning| NodeRequest { pruning, ..self.request.clone() };
+        let (began, is_pilot) = (Instant::now(), mode == Mode::Pilots && pilots.draw());
+        if mode == Mode::Pilots && !is_pilot {
+            pilots.wait(self.class, delay).await;
+        }
+        let cutoff = self.handed.iter().find(|it| it.0 == mode && !is_pilot).map(|it| it.1.clone());
+        let is_streamed = matches!(mode, Mode::Streamed | Mode::Lost) && self.request.scoring.is_none();
+        let with = |pruning| {
+            let client = Requester { age_us: began.elapsed().as_micros() as u64, ..self.request.client };
+            NodeRequest { pruning, client, ..self.request.clone() }
+        };
         let advise = |report: &ScanProgress| {
             let latest = self.orders.iter().rfind(|(scanned, _)| *scanned <= report.scanned);
             latest.filter(|_| mode == Mode::Streamed).map(|(_, order)| order.clone())
@@ -130,6 +152,9 @@ impl Scan {
         let scanned = shard
             .ask(with(Pruning::Advised { cutoff, shards: self.shards, is_streamed }), delay, advise)
             .await?;
+        if is_pilot {
+            pilots.note(self.class, began.elapsed());
+        }
         self.check(&scanned)?;
         let mut sent = Sent { hits: scanned.hits.len(), reports: scanned.reports.len(), repairs: 0 };
         if scanned.floor.is_some_and(|floor| Some(floor.score) > self.last_score) {
