@@ -13,6 +13,8 @@ use crate::plan::{Slice, TEXT_SLICE_FACTOR};
 /// Of `n` documents, the best `m` texts leave about `k * n / m` others whose vectors are good enough to need a look at
 /// their text, or fewer if the two sides agree. So the work is least if `m` is a multiple of `sqrt(k * n)`.
 const BEST_TEXTS_FACTOR: f64 = 0.25;
+/// A quota of so many hits is about twice the number that reach the coordinator's cutoff.
+const QUOTA_OF_TWICE_THE_HITS: f64 = 35.0;
 
 #[derive(Clone, Copy)]
 pub struct BestText {
@@ -62,6 +64,13 @@ impl BestTexts {
         }
         Ok(())
     }
+}
+
+/// The `k` of [`BEST_TEXTS_FACTOR`]. A limit is a quota that leaves room for bad luck, and the smaller it is, the more of it
+/// is that room. So with a cutoff, a limit of 3 stands for a quarter of a hit, and one of 50 for 29.
+fn hits_to_expect(limit: u32, has_cutoff: bool) -> f64 {
+    let limit = f64::from(limit);
+    if has_cutoff { limit * limit / (limit + QUOTA_OF_TWICE_THE_HITS) } else { limit + 1.0 }
 }
 
 /// The search for the [`BestTexts`], in short turns that several threads can take at once.
@@ -120,7 +129,8 @@ impl BestTextSearch {
     }
 
     fn score(&self, job: &Job, segment: u32, documents: &DocSet, members: u32) -> Result<()> {
-        let lists = job.lists_of(segment)?;
+        let (lists, hits) =
+            (job.lists_of(segment)?, hits_to_expect(job.query.limit, job.advisor.cutoff().is_some()));
         let (mut least, scored) = {
             let state = self.state.lock();
             (state.best.least, state.scored)
@@ -131,7 +141,7 @@ impl BestTextSearch {
             let mut state = self.state.lock();
             // The number grows with the documents scored so far, so the level is soon high enough to skip by.
             let so_far = state.scored as f64 + share * f64::from(members);
-            let wanted = BEST_TEXTS_FACTOR * (so_far * (f64::from(job.query.limit) + 1.0)).sqrt();
+            let wanted = BEST_TEXTS_FACTOR * (so_far * hits).sqrt();
             state.best.add(segment, scored, wanted as usize)?;
             least = state.best.least;
             drop(state);
