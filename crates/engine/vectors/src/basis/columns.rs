@@ -9,7 +9,7 @@
 //!
 //! for any `length` that is at least `|p| + |l|` and `|l| / error(M)`. The bound takes that for the length of the rest.
 
-use tideline_kernels::{CODE_BIAS, Isa, Matrix};
+use tideline_kernels::{CODE_BIAS, Isa, Matrix, prefetch_whole};
 
 use super::{Basis, dual};
 use crate::split::{ROUNDER, inverse_or_zero, largest, squared_loss, total_size};
@@ -17,6 +17,9 @@ use crate::split::{ROUNDER, inverse_or_zero, largest, squared_loss, total_size};
 /// The most that the sizes of the integers add up to, before each is rounded by up to a half.
 const MAX_TOTAL: usize = 3 << 22;
 const _: () = assert!((MAX_TOTAL + Basis::MAX_DIMENSIONS) * (CODE_BIAS as usize) < 1 << 31, "a sum fits");
+
+/// Sweeps push the matrix out of the cache between two queries, and the processor doesn't fetch it early enough by itself.
+const COLUMNS_AHEAD: usize = 4;
 
 /// A rotation's matrix, a column after another, as codes.
 pub struct Columns {
@@ -53,7 +56,9 @@ impl Columns {
                 (step, squared_loss(rest, step, &integers).sqrt())
             },
         );
+        let mut ahead = self.codes.chunks(steps.len()).skip(COLUMNS_AHEAD);
         for ((value, codes), &own) in rest.iter_mut().zip(self.codes.chunks(steps.len())).zip(steps) {
+            ahead.next().into_iter().for_each(prefetch_whole);
             *value = f64::from(isa.code_dot(codes, &integers)) * step * f64::from(own);
         }
         (length + lost).max(lost / self.error)
