@@ -8,6 +8,7 @@
 
 **Fix.** The log records for each collection which archives have it, and up to which write each is rid of purged content. A backup or a restore adds its archive before it copies anything, and a backup raises that number once it has deleted the old files.
 The archives of 0.9.0 were never recorded. They count as one, which the first archive that turns out to have a backup replaces, so a second one stays open.
+A drill forgets the archive that it followed, since it may not write there.
 
 **Test.** `tests/test_drops_after_purges.py`, and `test_a_drop_waits_for_a_backup_that_has_erased_the_purge`.
 

@@ -223,6 +223,10 @@ impl ClusterState {
         (life.follows, life.followed) = (None, None);
         life.reached.take_if(|_| life.stage != Stage::Opening || version < Version::V8);
         life.promotion = (version >= Version::V8).then_some(how);
+        // The archive stays the first site's, which a drill's purges don't concern.
+        if how == Promotion::Drill {
+            life.archived = Arc::default();
+        }
         // The backup that is given up has brought its attributes already.
         if life.next.take().is_some() && version >= Version::V8 {
             scope_chains

@@ -1,4 +1,4 @@
-//! Remembers at which writes a collection has been sealed.
+//! Remembers at which writes a collection has been sealed, and which archives have it.
 //!
 //! The list of signers must confirm the backups that a retired key has sealed. With these it can do so without having
 //! a digest for every write.
@@ -8,7 +8,10 @@ use std::sync::Arc;
 use tideline_model::scope_chain::{ChainMask, MaskKey};
 use tideline_model::{CollectionId, Snapshot, Version};
 
-use crate::{ChainLink, ClusterState, Collection, DroppedSeals, Origin, Outcome, SnapshotRange};
+use crate::{
+    ArchivedCopy, ChainLink, ClusterState, Collection, CopyStage, DroppedSeals, Origin, Outcome,
+    SnapshotRange,
+};
 
 /// Enough for seven years of hourly backups. Beyond it the oldest are forgotten.
 const MAX_SEALS: usize = 1 << 16;
@@ -46,6 +49,12 @@ impl Collection {
     pub fn purge_after_last_seal(&self) -> Option<Snapshot> {
         let last_seal = self.sealed.last()?;
         Some(self.last_purge()).filter(|&purge| purge > last_seal.number)
+    }
+
+    /// The archives that may still hold purged content.
+    pub fn archives_lacking_a_purge(&self) -> impl Iterator<Item = &ArchivedCopy> {
+        let last_purge = self.last_purge();
+        self.life.archived.iter().filter(move |it| it.erased_through < last_purge)
     }
 
     /// Up to this write it may have been sealed without a record, by an earlier release or in another cluster.
@@ -130,6 +139,43 @@ impl ClusterState {
         let after_its_writes =
             (end.number < origin.through).then(|| (Snapshot(end.number.0 + 1), origin.through));
         Some(past.lost.iter().copied().chain(after_its_writes).collect())
+    }
+
+    pub(crate) fn note_copy(
+        &mut self,
+        at: Snapshot,
+        id: CollectionId,
+        copy: &ArchivedCopy,
+        stage: CopyStage,
+    ) -> Outcome {
+        self.collection_by_id(id)?;
+        let all = Arc::make_mut(&mut self.collection_mut(id).life.archived);
+        let unnamed = || all.iter().position(|it| it.location.is_empty() && stage != CopyStage::New);
+        let known = all.iter().position(|it| it.is_same_as(copy)).or_else(unnamed).map(|it| all.remove(it));
+        let erased_through = match known {
+            Some(known) if stage == CopyStage::Whole => known.erased_through.max(copy.erased_through),
+            Some(known) => known.erased_through,
+            None => copy.erased_through,
+        };
+        all.push(ArchivedCopy { erased_through, ..copy.clone() });
+        if all.len() > ArchivedCopy::MOST {
+            let erased_through = all.remove(0).erased_through.min(all[0].erased_through);
+            all[0] =
+                ArchivedCopy { id: Some(String::new()), location: "earlier archives".into(), erased_through };
+        }
+        Ok(at)
+    }
+
+    /// Earlier versions have not recorded where a backup went. The first archive that turns out to have one is taken for it.
+    pub(crate) fn note_unnamed_copies(&mut self) {
+        let copy = |it: &Collection| {
+            let through =
+                it.sealed.last().map(|seal| seal.number).or(it.origin.as_ref().map(|it| it.last_write));
+            Some((it.id, ArchivedCopy { erased_through: through?, ..ArchivedCopy::default() }))
+        };
+        for (id, copy) in Vec::from_iter(self.all_collections().filter_map(|it| copy(it))) {
+            self.collection_mut(id).life.archived = Arc::new(vec![copy]);
+        }
     }
 
     pub(crate) fn note_seal(&mut self, at: Snapshot, id: CollectionId, link: ChainLink) -> Outcome {

@@ -4,26 +4,17 @@
 //! of them, in little-endian bytes, and is filled with zeros. An upsert gets an entry even if it has no hash, which tells it
 //! from one that was erased before version 8.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use regex_lite::Regex;
 use serde::{Deserialize, Serialize};
 
-use crate::scope_chain::{ChainId, ScopeKeys};
-use crate::{Change, Digest, MailMessage, Operation, Snapshot, Traces, Value};
+use crate::scope_chain::ChainId;
+use crate::{Change, Digest, Traces, Value};
 
 /// A hash of one keyword and its attribute's name. It has no salt, so it confirms a guess at that keyword.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Kin(pub u64);
-
-/// What erasures leave in one collection.
-#[derive(Clone, Default)]
-pub struct Tracing {
-    /// If its scopes have hash chains.
-    pub keys: Option<Arc<ScopeKeys>>,
-    /// It needs version 8.
-    pub keeps_kin: bool,
-}
 
 /// The names of attributes that hold an identifier which relatives or copies share. Stored erasures depend on this, so it
 /// must never change: a missing hash says that the document had no such value.
@@ -54,7 +45,7 @@ impl Kin {
         Self::is_kept(attribute) && !attribute.to_ascii_lowercase().starts_with("message")
     }
 
-    fn of_each<'a>(values: impl Iterator<Item = (&'a str, &'a Value)>) -> Vec<Self> {
+    pub(crate) fn of_each<'a>(values: impl Iterator<Item = (&'a str, &'a Value)>) -> Vec<Self> {
         Vec::from_iter(values.filter_map(|(name, value)| match value {
             Value::Keyword(word) if Self::is_kept(name) => Some(Self::of(name, word)),
             _ => None,
@@ -62,35 +53,8 @@ impl Kin {
     }
 }
 
-impl Tracing {
-    /// The change in the write `number` as it is after a purge.
-    pub fn erase(&self, change: Change, number: Snapshot, cluster_by: Option<&str>) -> Change {
-        let kin = self.keeps_kin.then(|| kin_of(&change)).flatten();
-        let mut erased = change.erased_in(number, cluster_by, self.keys.as_deref());
-        if let (Some(kin), Change::Erased { traces, .. } | Change::ErasedPatch { traces, .. }) =
-            (kin, &mut erased)
-        {
-            *traces = traces.with_kin(&kin);
-        }
-        erased
-    }
-}
-
-fn kin_of(change: &Change) -> Option<Vec<Kin>> {
-    if let Some(document) = change.document() {
-        let mut kin = Kin::of_each(document.attributes.iter().map(|(name, value)| (name.as_str(), value)));
-        kin.extend(MailMessage::of(document).envelope_kin());
-        return Some(kin);
-    }
-    let set = change.patch()?.edit.operations().filter_map(|(name, operation)| match &**operation {
-        Operation::Set(value) => Some((name, value)),
-        _ => None,
-    });
-    Some(Kin::of_each(set)).filter(|kin| !kin.is_empty())
-}
-
 impl Traces {
-    fn with_kin(&self, kin: &[Kin]) -> Self {
+    pub(crate) fn with_kin(&self, kin: &[Kin]) -> Self {
         let entries = kin.chunks(PER_ENTRY).chain(kin.is_empty().then_some(kin)).map(|some| {
             let hashes: [_; PER_ENTRY] =
                 std::array::from_fn(|at| some.get(at).map_or(0, |it| it.0).to_le_bytes());
@@ -119,7 +83,6 @@ impl Change {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Document;
 
     #[test]
     fn identifiers_are_kept_and_words_are_not() {
@@ -137,24 +100,5 @@ mod tests {
         let words =
             ["subject", "thread", "group", "attachment", "attachment_name", "parent_subject", "from", ""];
         assert!(!words.into_iter().any(Kin::is_kept));
-    }
-
-    #[test]
-    fn an_erased_upsert_keeps_any_number_of_hashes_beside_its_digest() {
-        let names = ["begattach", "family", "family_id", "message_id", "parent"];
-        for count in 0..=names.len() {
-            let attributes = names[..count].iter().chain(&["subject"]);
-            let attributes = attributes.map(|name| (name.to_string(), Value::Keyword("x".into()))).collect();
-            let upsert = Change::Upsert(Document { attributes, ..Document::default() });
-            for keeps_kin in [false, true] {
-                let erased = Tracing { keys: None, keeps_kin }.erase(upsert.clone(), Snapshot(1), None);
-                let Change::Erased { traces, .. } = &erased else { panic!("{erased:?}") };
-                let expected = keeps_kin.then(|| names[..count].iter().map(|it| Kin::of(it, "x")).collect());
-                assert_eq!(
-                    (traces.kin(), traces.iter().count(), erased.digest()),
-                    (expected, 0, upsert.digest())
-                );
-            }
-        }
     }
 }
