@@ -1,10 +1,13 @@
-//! Fetches a group's rows while the group before it is multiplied.
+//! Fetches a group's rows while the groups before it are multiplied.
 //!
 //! The fetches must be spread among the products. A Zen 5 drops most of a long burst, and other processors stall on it.
 
 use super::{GROUP_ROWS, Measures, Plane};
 use crate::tiles::Line;
 use crate::{LINE_BYTES, prefetch, prefetch_address};
+
+/// A group's rows in a plane are one page of memory. A processor reads faster from so many pages of each plane at once.
+const STREAMS: usize = 4;
 
 /// The lines that one call of a kernel is to fetch.
 #[derive(Clone, Copy, Default)]
@@ -14,10 +17,14 @@ pub struct Ahead<'a> {
     rows_on: usize,
 }
 
-/// Where the first group's lines are, a row after another.
+/// The lines that are fetched just before the first group, a row after another. Only the last rows of that group are among
+/// them, and the others are of later groups. So a group has had all its lines fetched when its turn comes.
 pub fn first_lines(planes: &[Plane]) -> impl Iterator<Item = *const Line> {
-    (0..GROUP_ROWS)
-        .flat_map(move |row| planes.iter().map(move |plane| plane.codes.as_ptr().wrapping_add(row)))
+    let rows = (0..GROUP_ROWS).map(|number| {
+        let (stream, place) = (number % STREAMS, number / STREAMS);
+        (STREAMS - 1 - stream) * GROUP_ROWS + stream * (GROUP_ROWS / STREAMS) + place
+    });
+    rows.flat_map(move |row| planes.iter().map(move |plane| plane.codes.as_ptr().wrapping_add(row)))
 }
 
 #[inline(always)]

@@ -74,6 +74,8 @@ pub struct PlaneRequest<'a> {
 struct Shape {
     /// So many queries are multiplied together, to one depth.
     pack: usize,
+    /// In a smaller pack, each costs much more.
+    least_pack: usize,
     takes_whole_planes: bool,
     /// About what 32 dimensions of one pair cost.
     cut_ns: f32,

@@ -26,6 +26,9 @@ const SCALE: f32 = 0.4;
 const FIRST_ORIGIN: f32 = 0.65;
 /// The share of an error that one observation corrects. Neighbouring rows are often alike, and unlike the next ones.
 const LEARNING_RATE: f32 = 0.5;
+/// A plan holds for this many times the groups that a query has seen, or until it expects so many survivors.
+const PLAN_GROWTH: usize = 3;
+const SURVIVORS_PER_PLAN: f32 = 1.0;
 /// Exponents are kept within this, so that the product of two powers is finite.
 const MAX_EXPONENT: f32 = 40.0;
 
@@ -86,8 +89,8 @@ impl Forecast {
         Self { per_scale, rough_weights, close_weights, origin, groups_seen: 0.into(), latest: 0.into() }
     }
 
-    pub(super) fn groups_seen(&self) -> usize {
-        self.groups_seen.load(Relaxed) as usize
+    fn least_share(&self, threshold: i32) -> f32 {
+        power(self.origin() - threshold as f32 * self.per_scale)
     }
 
     fn origin(&self) -> f32 {
@@ -116,7 +119,28 @@ impl<'a> Demand<'a> {
 
     pub fn expect(&mut self, threshold: i32, planned: &Range<usize>) {
         self.presence = overlap(&self.groups, planned).len() as f32 / planned.len() as f32;
-        self.least_share = power(self.forecast.origin() - threshold as f32 * self.forecast.per_scale);
+        self.least_share = self.forecast.least_share(threshold);
+    }
+
+    /// For how many of the next `groups` a plan will suit it. A young query's forecast is still a guess, and its
+    /// threshold rises fast. But that takes survivors, so a cutoff that came with the request needs only one plan.
+    pub fn lasting_groups(&self, threshold: i32, groups: usize) -> usize {
+        let by_age = PLAN_GROWTH * self.forecast.groups_seen.load(Relaxed) as usize;
+        if by_age >= groups {
+            return groups;
+        }
+        let survivors_per_group = self.forecast.least_share(threshold) * GROUP_ROWS as f32;
+        groups.min(by_age.max((SURVIVORS_PER_PLAN / survivors_per_group) as usize))
+    }
+
+    /// How many pairs a dense test after so many cuts is expected to leave, in the mean of the planned groups.
+    pub fn pairs_per_group(&self, depth: usize) -> f32 {
+        self.presence * self.rough_share(depth) * GROUP_ROWS as f32
+    }
+
+    /// Whether it wants rows in most of the planned groups.
+    pub fn is_broad(&self) -> bool {
+        self.presence > 0.5
     }
 
     /// Takes note that `passed` rows of so many groups passed the dense test, if there was one.
@@ -238,14 +262,15 @@ fn step_ns(planes: Range<usize>, streamed: usize) -> f32 {
         + FETCH_NS * (planes.start.max(streamed)..planes.end).len() as f32
 }
 
-/// How many planes are streamed, and how each request starts. A plane is streamed if fetching it for each pair that needs
+/// How many planes are streamed in all groups, and how each request starts. A plane is streamed if fetching it for each pair that needs
 /// it would cost more.
 pub(super) fn plan(demands: &[Demand], shape: Shape, planes: usize) -> (usize, Vec<Start>) {
     let pairs = |plane: usize| demands.iter().map(|it| it.presence * it.close_share(plane)).sum::<f32>();
     let worth = |pair_ns: f32| (0..planes).take_while(|&it| pairs(it) * pair_ns > STREAM_NS).count();
     let deepest = worth(TEST_NS + PLANE_NS + FETCH_NS);
     let starts = Vec::from_iter(demands.iter().map(|it| it.start(shape, deepest, planes)));
-    (starts.iter().map(|it| it.depth.div_ceil(2)).fold(worth(FETCH_NS), usize::max), starts)
+    let broad = starts.iter().zip(demands).filter(|(_, it)| it.is_broad());
+    (broad.map(|(start, _)| start.depth.div_ceil(2)).fold(worth(FETCH_NS), usize::max), starts)
 }
 
 pub(super) fn overlap(a: &Range<usize>, b: &Range<usize>) -> Range<usize> {

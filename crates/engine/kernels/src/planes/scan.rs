@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::ahead::{Ahead, fetch_measures, first_lines};
 use super::flat::{self, Flat, FlatSlot};
-use super::kernel::{Kernel, Pack, Slot};
+use super::kernel::{Dense, Kernel, PlannedPack, Slot};
 use super::pairs::Pairs;
 use super::plan::{Demand, Start, overlap, plan};
 use super::{GROUP_ROWS, Plane, PlaneRequest, Shape, Survivor, for_each_bit};
@@ -14,9 +14,10 @@ use crate::tiles::Line;
 
 /// The dense part stops after so many groups, so that the pairs that it left find their rows in the cache.
 const WINDOW_GROUPS: usize = 8;
-/// A plan holds for this many times the groups that its youngest query has seen, within a window and the limit below.
-const PLAN_GROWTH: usize = 3;
-const MAX_PLANNED_GROUPS: usize = 1024;
+/// A plan is given up once the dense part has left this many times the pairs that were forecast, and as many more as a
+/// new plan costs.
+const MAX_EXCESS: f32 = 4.0;
+const PAIRS_PER_PLAN: f32 = 1024.0;
 
 struct Scan<'a> {
     isa: Isa,
@@ -29,6 +30,7 @@ struct Scan<'a> {
     slots: Vec<Slot<'a>>,
     packs: Vec<PlannedPack>,
     /// The lines of a group that are fetched ahead. So many of the first are fetched while a group is loaded.
+    /// They begin with the planes that only some groups need, the last first.
     fetched: Vec<*const Line>,
     fetched_first: usize,
     streamed: usize,
@@ -38,15 +40,6 @@ struct Scan<'a> {
     /// For each group of a window and each slot, the rows that passed, whether they are wanted or not.
     left: Vec<u64>,
     pairs: Pairs<'a>,
-}
-
-struct PlannedPack {
-    slots: Range<usize>,
-    /// The groups in which any of its slots wants a row.
-    groups: Range<usize>,
-    /// Whether its slots want rows in most of the planned groups.
-    is_broad: bool,
-    fetched: Range<usize>,
 }
 
 /// Where the rows go that pass one slot's test. It is small, since the dense part pushes it out of the nearest cache.
@@ -111,21 +104,26 @@ pub(super) fn scan(
         pairs,
     };
     while !groups.is_empty() {
-        let planned = groups.start..groups.end.min(groups.start + scan.groups_to_plan(groups.start));
-        groups.start = planned.end;
-        scan.plan_and_run(planned);
+        groups.start = scan.plan_and_run(groups.start..groups.start + scan.groups_to_plan(&groups));
     }
 }
 
 impl Scan<'_> {
-    /// A young query's threshold rises fast, and its forecast is still a guess.
-    fn groups_to_plan(&self, first: usize) -> usize {
-        let present = self.demands.iter().filter(|it| it.groups.contains(&first));
-        let youngest = present.map(|it| it.forecast.groups_seen()).min().unwrap_or(0);
-        (PLAN_GROWTH * youngest).clamp(WINDOW_GROUPS, MAX_PLANNED_GROUPS)
+    /// A request that begins later is worth a new plan only if it has no useful threshold yet.
+    fn groups_to_plan(&self, rest: &Range<usize>) -> usize {
+        let all = self.demands.iter().zip(&self.pairs.thresholds);
+        let lasting = all.filter(|(it, _)| it.groups.end > rest.start).filter_map(|(it, &threshold)| {
+            let lasting = it.lasting_groups(threshold, rest.len());
+            match it.groups.start.saturating_sub(rest.start) {
+                0 => Some(lasting),
+                later => (lasting == 0).then_some(later),
+            }
+        });
+        lasting.min().unwrap_or(rest.len()).max(WINDOW_GROUPS).min(rest.len())
     }
 
-    fn plan_and_run(&mut self, groups: Range<usize>) {
+    /// Returns the first group that it has not scanned. That is a planned one if the plan has proved bad.
+    fn plan_and_run(&mut self, mut groups: Range<usize>) -> usize {
         for (demand, &threshold) in self.demands.iter_mut().zip(&self.pairs.thresholds) {
             demand.expect(threshold, &groups);
         }
@@ -136,17 +134,23 @@ impl Scan<'_> {
         flat.slots.iter().for_each(|it| is_flat[it.request] = true);
         let alone = self.arrange(&is_flat, &groups);
         self.share_fetches();
+        let forecast = |it: &Slot| self.demands[it.request].pairs_per_group(it.depth);
+        let (allowed, mut pairs) = (MAX_EXCESS * self.slots.iter().map(forecast).sum::<f32>(), 0);
         for first in groups.clone().step_by(WINDOW_GROUPS) {
             let window = first..groups.end.min(first + WINDOW_GROUPS);
             if !self.slots.is_empty() {
                 self.multiply(window.clone());
                 self.pairs.advance();
-                self.hand_on(window.clone());
+                pairs += self.hand_on(window.clone());
             }
             if !flat.slots.is_empty() {
                 flat.run(self.isa, self.kernel, self.planes, self.requests, window.clone(), &mut self.pairs);
             }
             alone.iter().for_each(|&request| self.start_alone(request, window.clone()));
+            if pairs as f32 > PAIRS_PER_PLAN + allowed * (window.end - groups.start) as f32 {
+                groups.end = window.end;
+                break;
+            }
         }
         self.pairs.finish();
         let mut passed = vec![0; self.starts.len()];
@@ -158,6 +162,7 @@ impl Scan<'_> {
         for FlatSlot { request, planes, passed } in flat.slots {
             self.demands[request].learn_flatly(planes, seen(request), passed);
         }
+        groups.end
     }
 
     fn choose_flat(&self) -> Flat {
@@ -180,11 +185,11 @@ impl Scan<'_> {
         // matter does, shares a pack only with others that want the same.
         let few_groups = |&request: &usize| {
             let groups = overlap(&self.demands[request].groups, planned);
-            (2 * groups.len() <= planned.len()).then_some((groups.start, groups.end))
+            (!self.demands[request].is_broad()).then_some((groups.start, groups.end))
         };
         requests.sort_by_key(few_groups);
         let alike = requests.chunk_by(|a, b| few_groups(a) == few_groups(b));
-        let mut packs = Vec::from_iter(alike.flat_map(|alike| alike.chunks(self.shape.pack)));
+        let mut packs = Vec::from_iter(alike.flat_map(|alike| self.packs_of(alike)));
         packs.sort_by_key(|pack| Reverse(self.starts[pack[0]].depth));
         self.slots.clear();
         self.packs.clear();
@@ -195,7 +200,7 @@ impl Scan<'_> {
             self.packs.push(PlannedPack {
                 slots,
                 groups: hull(pack.iter().map(|&it| &self.demands[it])),
-                is_broad: few_groups(&pack[0]).is_none(),
+                is_broad: self.demands[pack[0]].is_broad(),
                 fetched: 0..0,
             });
             pack.iter().for_each(|&it| self.starts[it].deepen(depth, self.planes.len()));
@@ -213,13 +218,27 @@ impl Scan<'_> {
         alone
     }
 
+    /// Cuts requests, the deepest first, into packs. A pack is as deep as its first, so it rather ends short.
+    fn packs_of<'r>(&self, mut requests: &'r [usize]) -> impl Iterator<Item = &'r [usize]> {
+        std::iter::from_fn(move || {
+            let depth = self.starts[*requests.first()?].depth;
+            let as_deep = requests.iter().take_while(|&&it| self.starts[it].depth == depth).count();
+            let even = as_deep.div_ceil(as_deep.div_ceil(self.shape.pack));
+            requests.split_off(..even.max(self.shape.least_pack).min(requests.len()))
+        })
+    }
+
     /// Each broad pack fetches lines in proportion to its depth, as far as it can.
     fn share_fetches(&mut self) {
         let depth = |pack: &PlannedPack| self.slots[pack.slots.start].depth;
         self.fetched.clear();
+        let deepest = self.packs.first().map_or(0, depth).div_ceil(2);
+        for plane in (self.streamed..deepest).rev() {
+            self.fetched.extend(first_lines(&self.planes[plane..=plane]));
+        }
         self.fetched.extend(first_lines(&self.planes[..self.streamed]));
         let cuts: usize = self.packs.iter().filter(|it| it.is_broad).map(depth).sum();
-        let lines = self.fetched.len().min(cuts * self.shape.fetches_per_cut);
+        let lines = (self.streamed * GROUP_ROWS).min(cuts * self.shape.fetches_per_cut);
         self.fetched_first = self.fetched.len() - lines;
         let place = |cuts_before: usize| self.fetched_first + lines * cuts_before / cuts;
         let mut cuts_before = 0;
@@ -232,37 +251,35 @@ impl Scan<'_> {
     /// The dense part of one window.
     #[inline(never)]
     fn multiply(&mut self, window: Range<usize>) {
-        let fetched_first = &self.fetched[..self.fetched_first];
-        self.left.fill(0);
         for (slot, outlet) in self.slots.iter_mut().zip(&mut self.outlets) {
             let threshold = self.pairs.thresholds[slot.request];
             if outlet.aimed_at.replace(threshold) != Some(threshold) {
                 slot.aim_at(self.requests[slot.request].query, threshold);
             }
         }
+        let dense =
+            Dense { planes: self.planes, slots: &self.slots, packs: &self.packs, fetched: &self.fetched };
+        let depth_at = |group| {
+            let deepest = dense.packs.iter().find(|it| it.groups.contains(&group))?;
+            Some(dense.slots[deepest.slots.start].depth)
+        };
         self.kernel.begin_window();
         for (group, left) in window.zip(self.left.chunks_mut(self.slots.len())) {
-            let Some(deepest) = self.packs.iter().find(|it| it.groups.contains(&group)) else { continue };
-            let planes = &self.planes[..self.slots[deepest.slots.start].depth.div_ceil(2)];
-            fetch_measures(&self.planes[..self.streamed], group + 1);
-            self.kernel.load(planes, group, Ahead::new(fetched_first, group));
-            left.fill(u64::MAX);
-            for (number, pack) in self.packs.iter().enumerate() {
-                let left = &mut left[pack.slots.clone()];
-                if !pack.groups.contains(&group) {
-                    left.fill(0);
-                    continue;
-                }
-                let (slots, ahead) =
-                    (&self.slots[pack.slots.clone()], Ahead::new(&self.fetched[pack.fetched.clone()], group));
-                self.kernel.test(&Pack { planes, group, number, slots, ahead }, left);
+            if let Some(depth) = depth_at(group) {
+                let next = depth_at(group + 1).unwrap_or(0).div_ceil(2).max(self.streamed);
+                let fetched = &self.fetched[self.fetched.len() - next * GROUP_ROWS..self.fetched_first];
+                fetch_measures(&self.planes[..next], group + 1);
+                self.kernel.load(self.planes, group, depth, Ahead::new(fetched, group));
             }
+            self.kernel.test_all(&dense, group, left);
         }
         self.kernel.end_window();
     }
 
+    /// Returns how many pairs it has started.
     #[inline(never)]
-    fn hand_on(&mut self, window: Range<usize>) {
+    fn hand_on(&mut self, window: Range<usize>) -> usize {
+        let mut pairs = 0;
         for (group, left) in window.zip(self.left.chunks(self.slots.len())) {
             for (number, left) in left.chunks(u64::BITS as usize).enumerate() {
                 let slots = self.isa.vectorize(
@@ -277,13 +294,14 @@ impl Scan<'_> {
                     let Outlet { wanted, request, planes, passed, .. } = &mut self.outlets[slot];
                     let wanted = wanted.get(group).copied().unwrap_or(0);
                     for_each_bit(group, left[slot % u64::BITS as usize] & wanted, |row| {
-                        *passed += 1;
+                        (*passed, pairs) = (*passed + 1, pairs + 1);
                         self.pairs.start((*request).into(), row, self.streamed..(*planes).into());
                     });
                 });
             }
             self.pairs.relieve();
         }
+        pairs
     }
 
     fn start_alone(&mut self, request: usize, window: Range<usize>) {

@@ -4,6 +4,7 @@ use std::array;
 
 use proptest::prelude::*;
 
+use super::ahead::{Ahead, first_lines};
 use super::kernel::tiled::{Tile, TileUnit, Tiled, Twin, agrees_with_twin};
 use super::kernel::{Kernel, Pack, Slot, choose};
 use super::plan::{Demand, Start, plan};
@@ -150,10 +151,10 @@ fn check_dense_test(chance: &mut Chance, isa: Isa, kernel: &mut dyn Kernel) {
         thresholds.push(chance.one_of(&[bound, bound, bound + 1, bound + 1, i32::MIN, i32::MAX]));
         slot.aim_at(&query.coded, thresholds[thresholds.len() - 1]);
     }
-    let (planes, mut passing) = (rows.planes(), vec![u64::MAX; slots.len()]);
+    let (planes, mut passing) = (rows.planes(), vec![0x5555_0000_ffff; slots.len()]);
     kernel.arrange(&[&slots]);
     kernel.begin_window();
-    kernel.load(&planes, 1, Default::default());
+    kernel.load(&planes, 1, depth, Default::default());
     kernel.test(
         &Pack { planes: &planes, group: 1, number: 0, slots: &slots, ahead: Default::default() },
         &mut passing,
@@ -396,7 +397,7 @@ fn the_check_at_a_start_refuses_a_processor_with_any_faulty_tile_instruction() {
 fn a_plan_follows_the_threshold_the_filter_and_the_rows_that_passed() {
     let radii = [400.0, 300.0, 220.0, 160.0, 110.0, 70.0, 40.0, 20.0];
     let forecast = Forecast::new(100.0, &radii, &radii);
-    let shape = Shape { pack: 4, takes_whole_planes: false, cut_ns: 0.08, fetches_per_cut: 0 };
+    let shape = Shape { pack: 4, least_pack: 3, takes_whole_planes: false, cut_ns: 0.08, fetches_per_cut: 0 };
     let start = |wanted: u64, threshold| -> Start {
         let mut demands = Vec::from_iter((0..8).map(|_| Demand::new(&forecast, &[wanted])));
         demands.iter_mut().for_each(|it| it.expect(threshold, &(0..1)));
@@ -410,4 +411,79 @@ fn a_plan_follows_the_threshold_the_filter_and_the_rows_that_passed() {
     demand.expect(450, &(0..1));
     demand.learn(usual, 100, 5000);
     assert!(start(u64::MAX, 450).depth > usual.depth);
+}
+
+/// A kernel that notes the requests of each plan's packs.
+struct Noting(Box<dyn Kernel>, Vec<Vec<Vec<usize>>>);
+
+impl Kernel for Noting {
+    fn shape(&self) -> Shape {
+        Shape { pack: 4, least_pack: 2, ..self.0.shape() }
+    }
+
+    fn arrange(&mut self, packs: &[&[Slot]]) {
+        self.1.push(packs.iter().map(|pack| pack.iter().map(|it| it.request).collect()).collect());
+        self.0.arrange(packs);
+    }
+
+    fn load(&mut self, planes: &[Plane], group: usize, depth: usize, ahead: Ahead) {
+        self.0.load(planes, group, depth, ahead);
+    }
+
+    fn begin_window(&mut self) {
+        self.0.begin_window();
+    }
+
+    fn test(&mut self, pack: &Pack, passing: &mut [u64]) {
+        self.0.test(pack, passing);
+    }
+}
+
+/// The plans of a scan of 64 groups. Every bound is `bound`, and no row is forecast to reach a threshold of 10,000.
+fn plans(bound: i32, threshold: i32, wanted: &[&[u64]]) -> Vec<Vec<Vec<usize>>> {
+    let isa = Isa::available().last().unwrap();
+    let mut rows = Rows::new(&mut Chance(0), 64 * GROUP_ROWS);
+    rows.measures.iter_mut().for_each(|it| it.fill(Measures { tails: [1; 2], losses: [0; 2] }));
+    let (factors, weights) =
+        (vec![Factors { tail: bound, loss: 0 }; CUTS], vec![Integers::WHOLE_WEIGHT; CUTS]);
+    let integers = Integers { values: vec![0; CUTS * CUT_DIMENSIONS], factors, weights };
+    let query =
+        |_| PlaneQuery::new(isa, [&integers; 2], 0, &[], Forecast::new(1e3, &[0.0; CUTS], &[0.0; CUTS]));
+    let queries = Vec::from_iter(wanted.iter().map(query));
+    let requests =
+        queries.iter().zip(wanted).map(|(query, wanted)| PlaneRequest { query, wanted, threshold });
+    let (mut kernel, mut shown) = (Noting(Box::new(Tiled::plain(Twin::default())), Vec::new()), 0);
+    scan::scan(isa, &mut kernel, &rows.planes(), &Vec::from_iter(requests), &mut |_| {
+        shown += 1;
+        threshold
+    });
+    let wanted: u32 = wanted.concat().iter().map(|word| word.count_ones()).sum();
+    assert_eq!(shown, if bound >= threshold { wanted } else { 0 });
+    kernel.1
+}
+
+#[test]
+fn a_high_cutoff_needs_one_plan_unless_far_more_rows_pass_than_were_forecast() {
+    let all = [&[u64::MAX; 64][..]];
+    assert_eq!(plans(0, 10_000, &all).len(), 1);
+    assert_eq!(plans(0, 2000, &all).len(), 3, "this threshold may rise");
+    assert!(plans(10_000, 10_000, &all).len() > 1);
+}
+
+#[test]
+fn a_request_for_few_groups_shares_a_pack_only_with_those_for_the_same() {
+    let (all, most, few) = (&[u64::MAX; 64][..], &[u64::MAX; 60][..], &[u64::MAX; 20][..]);
+    let mut packs = plans(0, 10_000, &[all, few, most, &few[..9], few, all]).remove(0);
+    packs.iter_mut().for_each(|pack| pack.sort_unstable());
+    packs.sort_unstable();
+    assert_eq!(packs, [&[0, 2, 5][..], &[1, 4], &[3]]);
+}
+
+#[test]
+fn each_line_is_fetched_once_before_its_group() {
+    let rows = Rows::new(&mut Chance(0), GROUP_ROWS);
+    let row = |line: *const Line| (line.addr() - rows.codes[0].as_ptr().addr()) / size_of::<Line>();
+    let mut places = Vec::from_iter(first_lines(&rows.planes()[..1]).map(|line| row(line) % GROUP_ROWS));
+    places.sort_unstable();
+    assert_eq!(places, Vec::from_iter(0..GROUP_ROWS));
 }

@@ -9,24 +9,31 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::{cast, cast_slice};
+use bytemuck::{Zeroable, cast, cast_slice};
 
-use super::transposed::Instructions;
+use super::transposed::{Instructions, Rows};
 use super::{
     Ahead, CloseFactors, FirstFactors, FlatFactors, FlatSums, Kernel, Pack, Pair, Shape, Slot, lines,
 };
 use crate::avx2::pinned;
 use crate::planes::query::{NarrowCut, WEIGHT_BITS};
-use crate::planes::{GROUP_ROWS, Measures, PLANE_DIMENSIONS};
+use crate::planes::{CUT_DIMENSIONS, Measures, PLANE_DIMENSIONS};
 use crate::tiles::Line;
 
 /// The rows that are multiplied at a time, which is half a group.
 const ROWS: usize = 32;
-const PLANE_WORDS: usize = PLANE_DIMENSIONS / 2;
-const CUT_WORDS: usize = PLANE_WORDS / 2;
+const CUT_WORDS: usize = CUT_DIMENSIONS / 2;
 
-/// The same two dimensions of 32 rows. A register has the rows 0-3, 8-11, 4-7 and 12-15, as packing orders them.
+/// 16 bits for each of 32 rows. The first register has the rows 0-7 and 16-23, which is the order that packing both undoes.
 type Words = [__m256i; 2];
+
+/// For each half of a group.
+#[derive(Clone, Copy, Zeroable)]
+pub struct Half {
+    /// Each has the same two dimensions.
+    codes: [Words; CUT_WORDS],
+    measures: [__m256i; 4],
+}
 
 pub struct Avx2;
 
@@ -34,46 +41,49 @@ impl Instructions for Avx2 {
     const PACK: usize = 6;
     const CUT_NS: f32 = 0.2;
     const FETCHES_PER_CUT: usize = 16;
-    const PLANE_WORDS: usize = PLANE_WORDS;
-    type Words = [Words; 2];
+    type Cut = [Half; 2];
 
     /// A register is loaded with a quarter of each of two rows. That leaves 8 × 8 words to transpose in each half.
     #[target_feature(enable = "avx2")]
-    unsafe fn transpose(lines: &[Line; GROUP_ROWS], out: &mut [Self::Words], ahead: Ahead) {
-        for (stripe, lines) in lines.as_chunks::<16>().0.iter().enumerate() {
-            for (quarter, out) in out[..PLANE_WORDS].as_chunks_mut::<8>().0.iter_mut().enumerate() {
-                ahead.part(4 * stripe + quarter, 16).fetch_all();
-                let mut words = [_mm256_setzero_si256(); 8];
-                for (lane, word) in words.iter_mut().enumerate() {
-                    let row = lane + lane / 4 * 4;
-                    let [low, high] = [lines[row].as_chunks::<16>().0, lines[row + 4].as_chunks::<16>().0];
-                    *word = _mm256_set_m128i(cast(high[quarter]), cast(low[quarter]));
-                }
-                for _ in 0..3 {
-                    let before = words;
-                    for i in 0..4 {
-                        words[2 * i] = pinned(_mm256_unpacklo_epi16(before[i], before[4 + i]));
-                        words[2 * i + 1] = pinned(_mm256_unpackhi_epi16(before[i], before[4 + i]));
+    unsafe fn transpose(Rows { lines, measures, half: cut }: Rows, out: &mut Self::Cut, ahead: Ahead) {
+        for (half, (out, lines)) in out.iter_mut().zip(lines.as_chunks::<ROWS>().0).enumerate() {
+            for stripe in 0..2 {
+                for (side, out) in out.codes.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+                    ahead.part(4 * half + 2 * stripe + side, 8).fetch_all();
+                    let mut words = [_mm256_setzero_si256(); 8];
+                    for (lane, word) in words.iter_mut().enumerate() {
+                        let (row, quarter) = (8 * stripe + lane, cut % 2 * 2 + side);
+                        let [low, high] =
+                            [lines[row].as_chunks::<16>().0, lines[row + 16].as_chunks::<16>().0];
+                        *word = _mm256_set_m128i(cast(high[quarter]), cast(low[quarter]));
                     }
+                    for _ in 0..3 {
+                        let before = words;
+                        for i in 0..4 {
+                            words[2 * i] = pinned(_mm256_unpacklo_epi16(before[i], before[4 + i]));
+                            words[2 * i + 1] = pinned(_mm256_unpackhi_epi16(before[i], before[4 + i]));
+                        }
+                    }
+                    out.iter_mut().zip(words).for_each(|(out, word)| out[stripe] = word);
                 }
-                for (out, word) in out.iter_mut().zip(words) {
-                    out[stripe / 2][stripe % 2] = word;
-                }
+            }
+            if let Some(measures) = measures {
+                out.measures = widened(&measures.as_chunks().0[half], cut);
             }
         }
     }
 
     #[target_feature(enable = "avx2")]
-    unsafe fn test<const N: usize>(words: &[Self::Words], pack: &Pack, passing: &mut [u64]) {
+    unsafe fn test<const N: usize>(cuts: &[Self::Cut], words: &[i32], pack: &Pack, passing: &mut [u64]) {
         let slots: &[_; N] = pack.slots.first_chunk().expect("the pack has so many slots");
-        let (measures, cut) = pack.measures();
+        let queries = cast_slice(&words[..N * slots[0].words.len()]).as_chunks::<N>().0;
         let passing: &mut [[u32; 2]] = bytemuck::cast_slice_mut(&mut passing[..N]);
-        for (half, measures) in measures.as_chunks().0.iter().enumerate() {
+        for half in 0..2 {
             let mut totals = [[_mm256_setzero_si256(); 2]; N];
-            add_shortfalls(words, half, slots, pack.ahead.part(half, 2), &mut totals);
-            let measures = widened(measures, cut);
+            add_shortfalls(cuts, half, queries, pack.ahead.part(half, 2), &mut totals);
+            let measures = cuts[cuts.len() - 1][half].measures;
             for slot in 0..N {
-                passing[slot][half] &= passing_rows(totals[slot], &slots[slot], measures);
+                passing[slot][half] = passing_rows(totals[slot], &slots[slot], measures);
             }
         }
     }
@@ -96,7 +106,7 @@ impl Lone {
 
 impl Kernel for Lone {
     fn shape(&self) -> Shape {
-        Shape { pack: 1, takes_whole_planes: true, cut_ns: 0.18, fetches_per_cut: ROWS }
+        Shape { pack: 1, least_pack: 1, takes_whole_planes: true, cut_ns: 0.18, fetches_per_cut: ROWS }
     }
 
     fn arrange(&mut self, packs: &[&[Slot]]) {
@@ -111,7 +121,7 @@ impl Kernel for Lone {
 
     fn test(&mut self, pack: &Pack, passing: &mut [u64]) {
         // SAFETY: `self` proves that the processor has these instructions.
-        passing[0] &= unsafe { test_lone(&self.query, pack) };
+        passing[0] = unsafe { test_lone(&self.query, pack) };
     }
 }
 
@@ -142,6 +152,7 @@ fn test_lone(query: &[[[__m256i; 2]; 2]], pack: &Pack) -> u64 {
     for ((passing, &[a, b, c, d]), measures) in
         passing.iter_mut().zip(eights.as_chunks().0).zip(measures.as_chunks().0)
     {
+        let [a, b, c, d] = in_packing_order([a, b, c, d]);
         let shortfalls = [_mm256_packus_epi32(a, b), _mm256_packus_epi32(c, d)];
         *passing = passing_rows(shortfalls, &pack.slots[0], widened(measures, cut));
     }
@@ -152,23 +163,17 @@ fn test_lone(query: &[[[__m256i; 2]; 2]], pack: &Pack) -> u64 {
 #[inline]
 #[target_feature(enable = "avx2")]
 fn add_shortfalls<const N: usize>(
-    words: &[[Words; 2]],
+    cuts: &[[Half; 2]],
     half: usize,
-    slots: &[Slot; N],
+    queries: &[[NarrowCut; N]],
     ahead: Ahead,
     totals: &mut [Words; N],
 ) {
-    let cuts = &words.as_chunks::<CUT_WORDS>().0[..slots[0].depth];
-    let mut queries: [&[NarrowCut]; N] = [&[]; N];
-    for slot in 0..N {
-        queries[slot] = &cast_slice(slots[slot].words)[..cuts.len()];
-    }
-    for (cut, words) in cuts.iter().enumerate() {
-        // SAFETY: each query was cut to the length of `cuts`.
-        let query = |slot: usize| unsafe { queries[slot].get_unchecked(cut) };
+    for (cut, (halves, queries)) in cuts.iter().zip(queries).enumerate() {
+        let words = &halves[half % 2].codes;
         let mut sums = [[_mm256_setzero_si256(); 2]; N];
         for (slot, sums) in sums.iter_mut().enumerate() {
-            *sums = [_mm256_set1_epi32(query(slot).ceiling); 2];
+            *sums = [_mm256_set1_epi32(queries[slot].ceiling); 2];
         }
         // A loop of so few rounds would spend a tenth of its time on beginning and ending.
         macro_rules! multiply_runs {
@@ -176,9 +181,9 @@ fn add_shortfalls<const N: usize>(
             ahead.fetch_one(2 * (CUT_WORDS / 4 * cut + $run));
             ahead.fetch_one(2 * (CUT_WORDS / 4 * cut + $run) + 1);
             for word in (0..4).map(|word| 4 * $run + word) {
-                let rows = words[word][half % 2];
+                let rows = words[word];
                 for slot in 0..N {
-                    let integers = _mm256_set1_epi32(query(slot).pairs[word]);
+                    let integers = _mm256_set1_epi32(queries[slot].pairs[word]);
                     for stripe in 0..2 {
                         let products = _mm256_maddubs_epi16(rows[stripe], integers);
                         sums[slot][stripe] = pinned(_mm256_sub_epi16(sums[slot][stripe], products));
@@ -189,7 +194,7 @@ fn add_shortfalls<const N: usize>(
         }
         multiply_runs!(0 1 2 3);
         for slot in 0..N {
-            let weight = _mm256_set1_epi32(query(slot).weight);
+            let weight = _mm256_set1_epi32(queries[slot].weight);
             for stripe in 0..2 {
                 let total = &mut totals[slot][stripe];
                 let sum = _mm256_adds_epu16(*total, _mm256_mulhi_epu16(sums[slot][stripe], weight));
@@ -209,7 +214,19 @@ fn widened(measures: &[Measures; ROWS], cut: usize) -> [__m256i; 4] {
         let shifted = _mm256_srl_epi16(*eight, _mm_cvtsi32_si128(8 * cut as i32));
         *eight = _mm256_and_si256(shifted, _mm256_set1_epi16(0xff));
     }
-    eights
+    in_packing_order(eights)
+}
+
+/// Takes 32 bits for each of 32 rows. Packing each two of the results gives [`Words`].
+#[inline]
+#[target_feature(enable = "avx2")]
+fn in_packing_order([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
+    [
+        _mm256_permute2x128_si256::<0x20>(a, c),
+        _mm256_permute2x128_si256::<0x31>(a, c),
+        _mm256_permute2x128_si256::<0x20>(b, d),
+        _mm256_permute2x128_si256::<0x31>(b, d),
+    ]
 }
 
 #[inline]
@@ -217,18 +234,17 @@ fn widened(measures: &[Measures; ROWS], cut: usize) -> [__m256i; 4] {
 fn passing_rows(shortfalls: Words, slot: &Slot, measures: [__m256i; 4]) -> u32 {
     let factors = _mm256_set1_epi32(slot.cut.factors);
     let room = _mm256_set1_epi32(slot.cut.ceiling + slot.start);
-    let mut passes = [_mm256_setzero_si256(); 2];
+    let mut excesses = [_mm256_setzero_si256(); 2];
     for stripe in 0..2 {
         let affordable = _mm256_packus_epi32(
             _mm256_add_epi32(room, _mm256_madd_epi16(measures[2 * stripe], factors)),
             _mm256_add_epi32(room, _mm256_madd_epi16(measures[2 * stripe + 1], factors)),
         );
-        let shortfall = shortfalls[stripe];
-        passes[stripe] = _mm256_cmpeq_epi16(_mm256_min_epu16(shortfall, affordable), shortfall);
+        excesses[stripe] = _mm256_subs_epu16(shortfalls[stripe], affordable);
     }
-    let in_order = _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7);
-    _mm256_movemask_epi8(_mm256_permutevar8x32_epi32(_mm256_packs_epi16(passes[0], passes[1]), in_order))
-        as u32
+    // Packing turns no other number into 0.
+    let excesses = _mm256_packs_epi16(excesses[0], excesses[1]);
+    _mm256_movemask_epi8(_mm256_cmpeq_epi8(excesses, _mm256_setzero_si256())) as u32
 }
 
 #[target_feature(enable = "avx2")]

@@ -16,6 +16,8 @@ mod transposed;
 #[cfg(target_arch = "x86_64")]
 pub(crate) use amx::has_sound_amx;
 
+use std::ops::Range;
+
 use bytemuck::Zeroable;
 
 use transposed::Transposed;
@@ -49,14 +51,29 @@ pub(super) trait Kernel {
 
     fn end_window(&mut self) {}
 
-    /// Brings a group's rows into the form that multiplies fastest, once for all packs.
-    fn load(&mut self, _planes: &[Plane], _group: usize, ahead: Ahead) {
+    /// Brings so many cuts of a group's rows into the form that multiplies fastest, once for all packs.
+    fn load(&mut self, _planes: &[Plane], _group: usize, _depth: usize, ahead: Ahead) {
         ahead.fetch_all();
     }
 
-    /// For each slot, clears the bit of each row of the loaded group whose rough bound is below the slot's threshold.
-    /// It may clear fewer only as [`super::RoughLimits::span`] allows.
+    /// For each slot, gives a bit to each row of the loaded group whose rough bound reaches the slot's threshold.
+    /// It may give more only as [`super::RoughLimits::span`] allows.
     fn test(&mut self, pack: &Pack, passing: &mut [u64]);
+
+    /// Tests the loaded group for each pack that wants rows of it. `passing` has a word for each of the `slots`.
+    fn test_all(&mut self, dense: &Dense, group: usize, passing: &mut [u64]) {
+        let Dense { planes, slots, packs, fetched } = *dense;
+        for (number, pack) in packs.iter().enumerate() {
+            let passing = &mut passing[pack.slots.clone()];
+            if pack.groups.contains(&group) {
+                let (slots, ahead) =
+                    (&slots[pack.slots.clone()], Ahead::new(&fetched[pack.fetched.clone()], group));
+                self.test(&Pack { planes, group, number, slots, ahead }, passing);
+            } else {
+                passing.fill(0);
+            }
+        }
+    }
 
     /// How many queries the flat part multiplies together, and about what one plane of one pair costs there.
     fn flat_shape(&self, isa: Isa) -> (usize, f32) {
@@ -85,12 +102,29 @@ pub(super) struct Slot<'a> {
     start: i32,
 }
 
+/// What the dense part does under one plan.
+pub(super) struct Dense<'a> {
+    pub planes: &'a [Plane<'a>],
+    pub slots: &'a [Slot<'a>],
+    pub packs: &'a [PlannedPack],
+    /// The lines of a group that are fetched ahead.
+    pub fetched: &'a [*const Line],
+}
+
+pub(super) struct PlannedPack {
+    pub slots: Range<usize>,
+    /// The groups in which any of its slots wants a row.
+    pub groups: Range<usize>,
+    /// Whether those are most of the planned ones.
+    pub is_broad: bool,
+    pub fetched: Range<usize>,
+}
+
 /// Slots of one depth, and the rows that they are tested on.
 pub(super) struct Pack<'a> {
     pub planes: &'a [Plane<'a>],
     pub group: usize,
     /// Its place among the packs.
-    #[cfg_attr(not(any(test, target_arch = "x86_64")), expect(dead_code))]
     pub number: usize,
     pub slots: &'a [Slot<'a>],
     pub ahead: Ahead<'a>,

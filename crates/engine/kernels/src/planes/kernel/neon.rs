@@ -6,11 +6,10 @@ use std::arch::aarch64::*;
 use bytemuck::cast;
 
 use super::portable::passing_rows;
-use super::transposed::Instructions;
+use super::transposed::{Instructions, Rows};
 use super::{Ahead, Pack};
 use crate::neon::add_products;
-use crate::planes::GROUP_ROWS;
-use crate::tiles::Line;
+use crate::planes::{CUT_DIMENSIONS, GROUP_ROWS};
 
 /// The same four dimensions of each row of a group, in stripes of 16 rows.
 type Words = [[int8x16_t; 4]; 4];
@@ -21,14 +20,13 @@ impl Instructions for Neon {
     const PACK: usize = 4;
     const CUT_NS: f32 = 0.25;
     const FETCHES_PER_CUT: usize = 0;
-    const PLANE_WORDS: usize = 16;
-    type Words = Words;
+    type Cut = [Words; CUT_DIMENSIONS / 4];
 
     #[target_feature(enable = "dotprod")]
-    unsafe fn transpose(lines: &[Line; GROUP_ROWS], out: &mut [Self::Words], _: Ahead) {
+    unsafe fn transpose(Rows { lines, half, .. }: Rows, out: &mut Self::Cut, _: Ahead) {
         for (four, &lines) in lines.as_chunks::<4>().0.iter().enumerate() {
             let [a, b, c, d]: [[int32x4_t; 4]; 4] = cast(lines);
-            for (quarter, out) in out.as_chunks_mut::<4>().0.iter_mut().enumerate() {
+            for (quarter, out) in (2 * half..).zip(out.as_chunks_mut::<4>().0) {
                 let (ac, bd) = (vzipq_s32(a[quarter], c[quarter]), vzipq_s32(b[quarter], d[quarter]));
                 let (low, high) = (vzipq_s32(ac.0, bd.0), vzipq_s32(ac.1, bd.1));
                 for (out, word) in out.iter_mut().zip([low.0, low.1, high.0, high.1]) {
@@ -39,7 +37,7 @@ impl Instructions for Neon {
     }
 
     #[target_feature(enable = "dotprod")]
-    unsafe fn test<const N: usize>(words: &[Words], pack: &Pack, passing: &mut [u64]) {
+    unsafe fn test<const N: usize>(cuts: &[Self::Cut], _: &[i32], pack: &Pack, passing: &mut [u64]) {
         let slots: &[_; N] = pack.slots.first_chunk().expect("the pack has so many slots");
         let mut totals = [[[vdupq_n_s32(0); 4]; 4]; N];
         for stripe in 0..4 {
@@ -47,7 +45,7 @@ impl Instructions for Neon {
             for slot in 0..N {
                 sums[slot] = [vdupq_n_s32(slots[slot].cut.bias); 4];
             }
-            for (word, rows) in words[..slots[0].words.len()].iter().enumerate() {
+            for (word, rows) in cuts.as_flattened().iter().enumerate() {
                 for slot in 0..N {
                     let integers = vreinterpretq_s8_s32(vdupq_n_s32(slots[slot].words[word]));
                     for (sum, rows) in sums[slot].iter_mut().zip(rows[stripe]) {
@@ -59,7 +57,7 @@ impl Instructions for Neon {
         }
         for slot in 0..N {
             let sums: [i32; GROUP_ROWS] = cast(totals[slot]);
-            passing[slot] &= passing_rows(pack, slot, |row| sums[row]);
+            passing[slot] = passing_rows(pack, slot, |row| sums[row]);
         }
     }
 }

@@ -7,7 +7,7 @@ pub struct Portable;
 
 impl Kernel for Portable {
     fn shape(&self) -> Shape {
-        Shape { pack: 1, takes_whole_planes: false, cut_ns: 1.5, fetches_per_cut: GROUP_ROWS }
+        Shape { pack: 1, least_pack: 1, takes_whole_planes: false, cut_ns: 1.5, fetches_per_cut: GROUP_ROWS }
     }
 
     fn test(&mut self, pack: &Pack, passing: &mut [u64]) {
@@ -24,7 +24,7 @@ impl Kernel for Portable {
                 .zip(lines(plane, pack.group))
                 .for_each(|(sum, line)| *sum += product(line, &wide));
         }
-        passing[0] &= passing_rows(pack, 0, |row| sums[row]);
+        passing[0] = passing_rows(pack, 0, |row| sums[row]);
     }
 }
 

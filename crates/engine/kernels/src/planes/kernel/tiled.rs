@@ -89,7 +89,13 @@ impl<Unit> Tiled<Unit> {
 
 impl<Unit: TileUnit> Kernel for Tiled<Unit> {
     fn shape(&self) -> Shape {
-        Shape { pack: PACK, takes_whole_planes: true, cut_ns: 0.02, fetches_per_cut: GROUP_ROWS }
+        Shape {
+            pack: PACK,
+            least_pack: PACK,
+            takes_whole_planes: true,
+            cut_ns: 0.02,
+            fetches_per_cut: GROUP_ROWS,
+        }
     }
 
     fn arrange(&mut self, packs: &[&[Slot]]) {
@@ -117,7 +123,7 @@ impl<Unit: TileUnit> Kernel for Tiled<Unit> {
 
     fn test(&mut self, pack: &Pack, passing: &mut [u64]) {
         let queries = &self.queries[self.firsts[pack.number]..][..pack.slots[0].depth / 2];
-        multiply(&mut self.unit, pack.planes, pack.group, queries, pack.ahead.part(0, 2), &mut self.sums);
+        multiply(&mut self.unit, pack.planes, pack.group, queries, pack.ahead, &mut self.sums);
         // SAFETY: the constructor chose a test that this processor can run.
         unsafe { (self.test)(&self.sums, pack, passing) };
     }
@@ -214,7 +220,7 @@ fn add_plane<const QUERIES: usize>(unit: &mut impl TileUnit, rows: &[Line; GROUP
 
 fn test_plainly(sums: &[SumTile; STRIPES], pack: &Pack, passing: &mut [u64]) {
     for (slot, rows) in passing.iter_mut().enumerate() {
-        *rows &= portable::passing_rows(pack, slot, |row| sums[row / TILE_LINES].0[row % TILE_LINES][slot]);
+        *rows = portable::passing_rows(pack, slot, |row| sums[row / TILE_LINES].0[row % TILE_LINES][slot]);
     }
 }
 
