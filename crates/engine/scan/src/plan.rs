@@ -38,11 +38,11 @@ pub struct Slice {
 }
 
 impl Slice {
-    /// About so many of its first documents, as far as they are in one stored block.
+    /// About so many of its first documents.
     pub fn beginning(&self, documents: u32) -> Self {
         let start = self.passing.bounds().start;
         let span = (f64::from(documents) / self.share_passing()).ceil() as u32;
-        let passing = self.passing.within(start..start + span.min(BLOCK_ROWS - start % BLOCK_ROWS));
+        let passing = self.passing.within(start..start.saturating_add(span));
         Self { documents: passing.len(), passing, ..*self }
     }
 

@@ -5,6 +5,8 @@
 //! cutoff, and the advisor may pool them with other nodes'. Without seeds, a few arbitrary documents give an early guess.
 //! `journal/scouting.md` and `journal/seeded-cutoff.md` have the measurements.
 
+use std::ops::Range;
+
 use tideline_model::{Score, score};
 use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery};
 
@@ -96,15 +98,10 @@ impl Job {
         }
         let mut seeds = Vec::with_capacity(count + parts.len());
         for part @ &Slice { segment, documents, .. } in &parts {
-            let number = part.passing.bounds().start / BLOCK_ROWS;
-            let (block, coded) = self.coded_block((segment, number));
+            let (block, coded) = self.coded_block(segment, part.passing.bounds());
             let share = (count * documents as usize).div_ceil(scouted);
             let promising = block.most_promising(&coded, &wanted_in(&block, part), share).into_iter();
-            seeds.extend(promising.map(|it| Seed {
-                segment,
-                ordinal: number * BLOCK_ROWS + it,
-                text: Score::ZERO,
-            }));
+            seeds.extend(promising.map(|it| Seed { segment, ordinal: block.base() + it, text: Score::ZERO }));
         }
         let mut estimates = Vec::from_iter(self.bound_each(&seeds).iter().map(|it| self.estimate(it)));
         let estimate = (rank < estimates.len()).then(|| nth_highest(&mut estimates, rank))?;
@@ -115,9 +112,9 @@ impl Job {
         })
     }
 
-    fn coded_block(&self, (segment, number): (u32, u32)) -> (Block<'_>, CodedQuery) {
-        let block =
-            self.segments()[segment as usize].codes().expect("the plan checked the dimensions").block(number);
+    fn coded_block(&self, segment: u32, documents: Range<u32>) -> (Block<'_>, CodedQuery) {
+        let codes = self.segments()[segment as usize].codes().expect("the plan checked the dimensions");
+        let block = codes.block_around(documents);
         (block, block.code_query(self.settings.isa, self.vector(), &self.rotated))
     }
 
@@ -126,7 +123,8 @@ impl Job {
         let block_of = |seed: &Seed| (seed.segment, seed.ordinal / BLOCK_ROWS);
         let mut bounded = Vec::with_capacity(seeds.len());
         for neighbours in seeds.chunk_by(|a, b| block_of(a) == block_of(b)) {
-            let (block, coded) = self.coded_block(block_of(&neighbours[0]));
+            let Seed { segment, ordinal, .. } = neighbours[0];
+            let (block, coded) = self.coded_block(segment, ordinal..ordinal + 1);
             let unlimited =
                 Vec::from_iter(neighbours.iter().map(|it| (it.ordinal % BLOCK_ROWS, f32::NEG_INFINITY)));
             block.bound_each(&coded, &unlimited, |place, bounds| {
