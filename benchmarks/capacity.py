@@ -12,14 +12,17 @@ Documents are like those of the shape `embedding`: 200 words, and vectors of 768
 import argparse
 from dataclasses import dataclass
 
-# A node's CPU for a search, before it scans anything.
-FIXED_MS = 0.15
-# Its CPU for the top 10 of a million documents, when passes are full.
-TEXT_MS = 0.105
-VECTOR_MS = 1.25
-# Beside a search by vector everywhere: one that a filter keeps to a matter, and a weighted sum.
-FILTERED = 0.42
-SUMMED = 1.82
+# A node's CPU for the messages of a search.
+MESSAGES_MS = 0.15
+# Its CPU for a top 10 when passes are full: once, and for each million documents. True is for a filter on one matter.
+SCAN_MS = {
+    ("text", False): (0.10, 0.093),
+    ("text", True): (0.06, 0.029),
+    ("vector", False): (0.22, 0.57),
+    ("vector", True): (0.22, 0.11),
+    ("sum", False): (0.37, 1.09),
+    ("sum", True): (0.37, 0.19),
+}
 # The share of a vector search's time which each further vector of a document takes again.
 SWEEP_SHARE = 0.56
 # Returning vector hits costs a node this much for the first, and grows with this power of their number.
@@ -64,25 +67,28 @@ class Mix:
     def node_ms(self, documents: float, nodes: float, is_filtered: bool) -> float:
         """The mean CPU on each of the nodes that scan those documents between them."""
         millions = documents / nodes / 1e6
-        text = TEXT_MS * millions
-        vector = VECTOR_MS * millions * (FILTERED if is_filtered else 1) * (1 + (self.passages - 1) * SWEEP_SHARE)
+
+        def scan_ms(kind: str) -> float:
+            once, each = SCAN_MS[kind, is_filtered]
+            return once + each * millions * (1 if kind == "text" else 1 + (self.passages - 1) * SWEEP_SHARE)
 
         def hits_ms(least: int) -> float:
             return float(sum(it * HIT_MS * (max(int(k), least) / nodes) ** HIT_POWER for k, it in self.k.items()))
 
         costs = {
-            "text": text,
-            "vector": vector + hits_ms(1),
-            "sum": SUMMED * vector + hits_ms(1),
-            "rrf": text + vector + hits_ms(FUSION_WINDOW),
+            "text": scan_ms("text"),
+            "vector": scan_ms("vector") + hits_ms(1),
+            "sum": scan_ms("sum") + hits_ms(1),
+            "rrf": scan_ms("text") + scan_ms("vector") + hits_ms(FUSION_WINDOW),
         }
-        return FIXED_MS + sum(share * costs[kind] for kind, share in self.kinds.items())
+        return MESSAGES_MS + sum(share * costs[kind] for kind, share in self.kinds.items())
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--documents", type=float, default=2e9)
     parser.add_argument("--nodes", type=int, default=400, help="with replicas; coordinators come on top")
+    parser.add_argument("--cores", type=float, default=4, help="of each, for which the highest rate is given")
     parser.add_argument("--passages", type=float, default=1, help="vectors a document; mail has about 7")
     parser.add_argument("--rate", type=float, default=1500, help="searches a second")
     parser.add_argument("--writes", type=float, default=200, help="small ones a second")
@@ -111,19 +117,22 @@ def main() -> None:
         matter_ms = nodes * mix.node_ms(options.documents, nodes, is_filtered=True)
     search_ms = in_matter * matter_ms + (1 - in_matter) * nodes * mix.node_ms(options.documents, nodes, False)
 
-    peak_rate = options.rate * BURST / (1 + BACKLOG_SECONDS)
-    working_cores = (peak_rate * search_ms + options.writes * WRITE_MS) / 1000
+    peak_ms, writing_ms = search_ms * BURST / (1 + BACKLOG_SECONDS), options.writes * WRITE_MS
     usable = 1 - NETWORK_SHARE - WAITING_SHARE - options.stolen / 100
+    # The CPU ms that the cluster gains each second, if every node has one more core.
+    core_ms = 1000 * usable * (nodes - options.lost_nodes)
 
     def held_gib(document_bytes: int, passage_bytes: int) -> float:
         return float(options.documents * REPLICAS * (document_bytes + (mix.passages - 1) * passage_bytes) / nodes / GIB)
 
     print(f"A search takes {search_ms / nodes:.2f} ms of each node.")
     print(f"For {options.rate:,.0f} searches a second, each of {nodes} nodes needs:")
-    print(f"  cores   {working_cores / usable / (nodes - options.lost_nodes):.1f}")
+    print(f"  cores   {(options.rate * peak_ms + writing_ms) / core_ms:.1f}")
     print(f"  memory  at least {held_gib(LEAST_MEMORY_BYTES, PASSAGE_MEMORY_BYTES):.1f} GiB")
     print(f"  disk    {held_gib(FILE_BYTES, PASSAGE_FILE_BYTES) * DISK_HEADROOM:.0f} GiB")
     print(f"The coordinators need {options.rate * BURST * shards * COORDINATOR_MS / 1000 / usable:.0f} cores in all.")
+    highest = max(0, options.cores * core_ms - writing_ms) / peak_ms
+    print(f"Nodes of {options.cores:g} cores would hold {highest:,.0f} searches a second.")
 
 
 if __name__ == "__main__":
