@@ -34,13 +34,18 @@ impl Isa {
             #[inline(always)]
             || {
                 let lines = row.as_chunks::<LANES>().0;
-                let queries = queries.map(|query| &query.as_chunks::<LANES>().0[..lines.len()]);
+                let mut query_lines = [lines; N];
+                for place in 0..N {
+                    query_lines[place] = &queries[place].as_chunks::<LANES>().0[..lines.len()];
+                }
                 let mut sums = [[0.0; LANES]; N];
                 for (number, line) in lines.iter().enumerate() {
                     prefetch_address(later.as_ptr().wrapping_add(number * size_of_val(line)));
-                    for (sums, query) in sums.iter_mut().zip(queries) {
+                    // Without link-time optimisation, an iterator over the queries leaves this loop scalar.
+                    for place in 0..N {
+                        let query = &query_lines[place][number];
                         for i in 0..LANES {
-                            sums[i] = f64::from(query[number][i]).mul_add(line[i].into(), sums[i]);
+                            sums[place][i] = f64::from(query[i]).mul_add(line[i].into(), sums[place][i]);
                         }
                     }
                 }
