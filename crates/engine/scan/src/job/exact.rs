@@ -85,17 +85,18 @@ impl Job {
         admitted.retain(|(_, it)| collector.admits(it.ordinal, Score::new(it.upper)));
         let originals = admitted.chunk_by(|a, b| a.0 == b.0).map(|copies| &copies[0]);
         let ordinals = Vec::from_iter(originals.clone().map(|&(ordinal, _)| ordinal));
-        let reached = originals.map(|(ordinal, survivor)| (*ordinal, self.vector_reached(survivor)));
+        let reached = originals
+            .map(|(ordinal, survivor)| (*ordinal, self.vector_reached(survivor.text, survivor.lower)));
         let (isa, query) = (self.settings.isa, self.vector());
         let contenders = Contenders::find(codes, isa, query, &self.rotated, reached);
         Ok(Rescoring { dots: segment.begin_dots(isa, query, &ordinals, &contenders)?, survivors: admitted })
     }
 
-    /// A score that the survivor's vector surely reaches.
-    fn vector_reached(&self, survivor: &Survivor) -> f32 {
+    /// A score that the vector of a document with this `text` score surely reaches, if the document reaches `score`.
+    pub(super) fn vector_reached(&self, text: Score, score: f32) -> f32 {
         match self.query.ranking {
-            Ranking::Sum { .. } => vector_too_low(self, survivor.text, survivor.lower),
-            _ => survivor.lower,
+            Ranking::Sum { .. } => vector_too_low(self, text, score),
+            _ => score,
         }
     }
 

@@ -136,7 +136,9 @@ fn document(id: u32, vector: Vec<f32>) -> Change {
 async fn a_shard_of_nothing_but_copies_loses_no_hit_at_any_scale() {
     let schema = Schema { dimensions: Some(20), metric: Metric::Dot, ..Schema::default() };
     let (engines, adversary, rng) = (engines(), &mut Adversary::new(0), &mut SeededRng::new(&[0]));
-    for (scale, noise) in [(1.0, 0.0), (1.0, 1e-7), (1.0, 0.02), (1e-39, 0.02), (1e9, 1e-4), (0.0, 0.0)] {
+    for (scale, noise) in
+        [(1.0, 0.0), (1.0, 1e-7), (1.0, 0.02), (1.0, 0.1), (1e-39, 0.02), (1e9, 1e-4), (0.0, 0.0)]
+    {
         let originals = [(); 2].map(|()| Vec::from_iter((0..20).map(|_| rng.normal())));
         let mut copy_of =
             |original: &[f32]| original.iter().map(|x| scale * (x + noise * rng.normal())).collect();
@@ -164,35 +166,33 @@ async fn a_shard_of_nothing_but_copies_loses_no_hit_at_any_scale() {
     }
 }
 
-/// Its centre falls short of the cutoff, and so do its likely scores. Only its radius shows that it must be swept.
+/// Its centre falls short of the cutoff, and so do its likely scores. Only its radius shows that a tight set must be swept.
 #[tokio::test]
-async fn a_set_is_swept_in_the_end_if_one_copy_may_differ_just_as_the_query_wants() {
-    const DIMENSIONS: usize = 256;
+async fn a_set_is_swept_if_one_copy_may_differ_just_as_the_query_wants() {
+    const DIMENSIONS: usize = 100;
     let schema = Schema { dimensions: Some(DIMENSIONS as u32), metric: Metric::Dot, ..Schema::default() };
-    let rng = &mut SeededRng::new(&[0]);
-    let mut copies = |first: u32, lead: f32| {
-        let original =
-            Vec::from_iter((0..DIMENSIONS).map(|place| if place == 0 { lead } else { rng.normal() }));
-        let copy = |id| {
-            Vec::from_iter(
-                original.iter().enumerate().map(|(place, x)| x + if place == id { 0.5 } else { 0.0 }),
-            )
+    let (engines, adversary, rng) = (engines(), &mut Adversary::new(0), &mut SeededRng::new(&[0]));
+    for (distance, is_tight) in [(0.45, true), (1.0, false)] {
+        // The copies with the ids 0 and 500 differ in the first dimension, and each other one in another.
+        let mut copies = |first: u32, lead: f32| {
+            let original = Vec::from_iter([lead].into_iter().chain((1..DIMENSIONS).map(|_| rng.normal())));
+            Vec::from_iter((0..500).map(|number| {
+                let mut copy = original.clone();
+                copy[if number == 0 { 0 } else { 1 + number as usize % (DIMENSIONS - 1) }] += distance;
+                document(first + number, copy)
+            }))
         };
-        let ids =
-            (first..first + 500).map(|id| (id, if id == 0 { 0 } else { 1 + id as usize % (DIMENSIONS - 1) }));
-        Vec::from_iter(ids.map(|(id, place)| document(id, copy(place))))
-    };
-    let twin = merged(&schema, Write::new([copies(0, 0.0), copies(500, 0.49)].concat()));
-    assert_eq!(find_sets(&twin), 1000);
-    let vector = Vec::from_iter((0..DIMENSIONS).map(|place| f32::from(place == 0)));
-    let (engines, adversary) = (engines(), &mut Adversary::new(0));
-    let weights = Weights { text: 1.0, vector: 1.0 };
-    for ranking in
-        [Ranking::Vector(vector.clone()), Ranking::Sum { text: TextQuery::new("same"), vector, weights }]
-    {
-        let search = Search::top(2, ranking);
-        assert_eq!(twin.case(&search, Snapshot(1)).unwrap().all.hits[0].id.as_str(), "0");
-        check_search(&engines, &twin, search, Snapshot(1), adversary, "").await;
+        let twin = merged(&schema, Write::new([copies(0, 0.0), copies(500, 0.99 * distance)].concat()));
+        assert!(find_sets(&twin) > 990);
+        let sets = twin.shard.view(Snapshot(1)).segments().unwrap()[0].copy_sets().unwrap();
+        assert!(sets.sets.iter().all(|it| it.is_tight == is_tight));
+        let vector = Vec::from_iter((0..DIMENSIONS).map(|place| f32::from(place == 0)));
+        let (text, weights) = (TextQuery::new("same"), Weights { text: 1.0, vector: 1.0 });
+        for ranking in [Ranking::Vector(vector.clone()), Ranking::Sum { text, vector, weights }] {
+            let search = Search::top(3, ranking);
+            assert_eq!(twin.case(&search, Snapshot(1)).unwrap().all.hits[1].id.as_str(), "0");
+            check_search(&engines, &twin, search, Snapshot(1), adversary, "").await;
+        }
     }
 }
 
@@ -218,6 +218,10 @@ async fn searches_pay_for_the_sets_which_then_spare_them_most_reads_while_there_
     assert_eq!(pinned_bytes(true), 0, "no search has paid");
     let without = reads().await;
     assert_eq!((pinned_bytes(false), reads().await), (0, without));
+    // There is room to look for them, but none to keep them.
+    let mut has_room = true;
+    twin.shard.pin_wanted(|_| std::mem::take(&mut has_room)).unwrap();
+    assert_eq!((has_room, reads().await), (false, without));
     let heap_bytes = twin.shard.heap_bytes();
     assert_eq!(heap_bytes + pinned_bytes(true), twin.shard.heap_bytes());
     let with = reads().await;

@@ -51,12 +51,13 @@ struct Finder<'a> {
     /// The document that was read last.
     floats: Vec<f32>,
     reserve: &'a mut dyn FnMut(u64) -> bool,
+    lacked_room: bool,
     /// Whether each document is in a set.
     is_taken: Vec<bool>,
     found: CopySets,
 }
 
-/// `None` if there is no room to look. Without room for all sets, it has some.
+/// `None` if there is no room to look, or for any set. Without room for all sets, it has some.
 pub fn copy_sets(segment: &Segment, reserve: &mut dyn FnMut(u64) -> bool) -> Result<Option<CopySets>> {
     let (documents, dimensions) =
         (segment.rows.documents() as usize, segment.rows.dimensions.unwrap_or(0) as usize);
@@ -74,6 +75,7 @@ pub fn copy_sets(segment: &Segment, reserve: &mut dyn FnMut(u64) -> bool) -> Res
         reader: segment.vector_reader()?,
         floats: Vec::new(),
         reserve,
+        lacked_room: false,
         is_taken: vec![false; documents],
         found: CopySets::default(),
     };
@@ -86,7 +88,7 @@ pub fn copy_sets(segment: &Segment, reserve: &mut dyn FnMut(u64) -> bool) -> Res
     for seed in largest_runs(&mut prints, finder.least_seed(), |it| it.sketch >> 32) {
         finder.take_near(&seed, &prints)?;
     }
-    Ok(Some(finder.finish()))
+    Ok((!finder.lacked_room || !finder.found.sets.is_empty()).then(|| finder.finish()))
 }
 
 /// The most frequent keys that at least so many prints have, each as those prints in ascending order.
@@ -249,6 +251,7 @@ impl Finder<'_> {
             + CodesAlong::bytes(self.dimensions, centre.len() / self.dimensions);
         let has_room = (self.reserve)(bytes as u64);
         self.found.bytes += if has_room { bytes } else { 0 };
+        self.lacked_room |= !has_room;
         has_room
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tideline_index::CopySets;
 use tideline_model::{Result, Score};
-use tideline_postings::DocSet;
+use tideline_postings::{DocSet, DocSetBuilder};
 
 use crate::filtering::Passing;
 use crate::job::Job;
@@ -55,8 +55,9 @@ impl Job {
             let tight = Vec::from_iter((0..sets.sets.len()).filter(|&place| sets.sets[place].is_tight));
             let outlooks = tight.iter().zip(sets.outlooks(self.settings.isa, self.vector(), &tight));
             let doubtful = outlooks.filter(|(_, it)| self.blend(text, it.upper).value() >= threshold);
-            let members = doubtful.flat_map(|(&place, _)| &sets.sets[place].ordinals).copied();
-            reaching[segment as usize].documents = members.filter(|&it| documents.contains(it)).collect();
+            let mut members = DocSetBuilder::new(documents.bounds());
+            doubtful.for_each(|(&place, _)| members.set_ascending(&sets.sets[place].ordinals));
+            reaching[segment as usize].documents = members.into_subset_of(&documents);
         }
         let plan = Plan::new(&self.shards, &self.query, &self.settings, reaching, |_| false);
         plan.expect("the job's own plan has been made").slices

@@ -8,7 +8,7 @@ mod aside;
 use std::sync::Arc;
 
 use tideline_index::{CopySet, CopySets};
-use tideline_model::{Ranking, Result, Score, score};
+use tideline_model::{Result, Score, score};
 use tideline_postings::DocSet;
 use tideline_vectors::BLOCK_ROWS;
 
@@ -16,15 +16,17 @@ use super::Job;
 use super::collector::Collector;
 use crate::filtering::{Passing, Progress};
 use crate::plan::check_shape;
-use crate::shortlist::{Shortlist, nth_highest};
+use crate::shortlist::Shortlist;
 pub use aside::Aside;
 
 /// With fewer copies that pass the filter, coding the query for them costs more than it saves.
 const LEAST_PASSING: f64 = 12.0;
-/// Before more copies are taken, so many documents are sampled to see whether it can hold any hits at all.
-const MOST_UNSAMPLED: f64 = 512.0;
-const SAMPLED: u32 = 128;
-/// A sample is taken to hold at most this many times its share of the hits.
+/// Before more copies are taken, and whenever their number has doubled, a sample shows whether they can be hits at all.
+const MOST_UNSAMPLED: f64 = 768.0;
+/// It has one document for so many copies, up to the second number.
+const COPIES_PER_SAMPLED: f64 = 12.0;
+const MOST_SAMPLED: usize = 768;
+/// A sample is taken to hold at most this many times its share of the hits, and one more.
 const SAMPLED_EXCESS: f64 = 4.0;
 /// Without copies, a search scores fewer documents than this for each hit.
 const MOST_READS_PER_HIT: f64 = 1.5;
@@ -37,10 +39,9 @@ pub struct CopyScan {
     passing: Vec<Passing>,
     /// The most promising last.
     prospects: Vec<Prospect>,
-    /// About how many documents the sets so far had.
+    /// About how many documents the sets so far had, and how many they may have before the next sample.
     likely_taken: f64,
-    /// A score that a sample has shown to be too low for a hit, most likely.
-    sampled_level: Option<f32>,
+    unsampled: f64,
 }
 
 struct Prospect {
@@ -64,7 +65,7 @@ impl CopyScan {
             }
         }
         prospects.sort_by(|a, b| a.likely_best.total_cmp(&b.likely_best));
-        Ok(Self { passing, prospects, likely_taken: 0.0, sampled_level: None })
+        Ok(Self { passing, prospects, likely_taken: 0.0, unsampled: MOST_UNSAMPLED })
     }
 
     /// Its last turn returns the documents that are left.
@@ -75,16 +76,12 @@ impl CopyScan {
             let Some(threshold) = job.threshold_unless_overfull().filter(|&it| next.likely_best >= it) else {
                 break;
             };
-            let set = &next.sets.sets[next.place];
-            let tie = matches!(job.query.ranking, Ranking::Vector(_))
-                .then(|| set.tie(job.settings.isa, job.vector()))
-                .flatten();
             self.likely_taken += next.likely_passing;
-            if self.likely_taken > MOST_UNSAMPLED
-                && next.likely_best < self.sampled_level(job, next.segment)?
-            {
+            if self.likely_taken > self.unsampled && self.is_outranked_by_sample(job, &next)? {
                 break;
             }
+            let set = &next.sets.sets[next.place];
+            let tie = set.tie(job.settings.isa, job.vector()).filter(|_| job.query.ranking.text().is_none());
             let documents = &mut self.passing[next.segment as usize].documents;
             let (places, rest) = split(documents, set);
             match tie {
@@ -102,20 +99,17 @@ impl CopyScan {
         Ok(Progress::Done(self.passing))
     }
 
-    fn sampled_level(&mut self, job: &Job, segment: u32) -> Result<f32> {
-        if let Some(level) = self.sampled_level {
-            return Ok(level);
-        }
+    fn is_outranked_by_sample(&mut self, job: &Job, next: &Prospect) -> Result<bool> {
+        self.unsampled = 2.0 * self.likely_taken;
         let all: f64 = self.passing.iter().map(|it| f64::from(it.documents.len())).sum();
-        let blocks = self.passing[segment as usize].documents.cut(BLOCK_ROWS).take(2);
+        let blocks = self.passing[next.segment as usize].documents.cut(BLOCK_ROWS).take(2);
         let block = blocks.max_by_key(|it| it.bounds().len()).unwrap_or_default();
-        let sample = Vec::from_iter(block.iter().take(SAMPLED as usize));
-        let rank = (SAMPLED_EXCESS * f64::from(job.query.limit) * sample.len() as f64 / all) as usize;
-        let level = match rank < sample.len() {
-            true => nth_highest(&mut job.lower_bounds(segment, &sample)?, rank),
-            false => f32::NEG_INFINITY,
-        };
-        Ok(*self.sampled_level.insert(level))
+        let size = MOST_SAMPLED.min((self.likely_taken / COPIES_PER_SAMPLED) as usize);
+        let sample = Vec::from_iter(block.iter().take(size));
+        let most_hits =
+            1 + (SAMPLED_EXCESS * f64::from(job.query.limit) * sample.len() as f64 / all.max(1.0)) as usize;
+        Ok(most_hits < sample.len()
+            && most_hits < job.count_better(next.segment, &sample, next.likely_best)?)
     }
 }
 
@@ -177,17 +171,20 @@ impl Job {
         Ok(scored.iter().map(|it| score::text(it.units)).collect())
     }
 
-    /// For some ascending ordinals of one block.
-    fn lower_bounds(&self, segment: u32, ordinals: &[u32]) -> Result<Vec<f32>> {
+    /// How many of some ascending ordinals of one block very likely score more than `score`, and are on no earlier page.
+    fn count_better(&self, segment: u32, ordinals: &[u32], score: f32) -> Result<usize> {
         let codes = self.segments()[segment as usize].codes().expect("a segment with copies has vectors");
-        let block = codes.block(ordinals[0] / BLOCK_ROWS);
-        let (texts, mut lowers) = (self.texts_of(segment, ordinals)?, Vec::with_capacity(ordinals.len()));
-        let unlimited = Vec::from_iter(ordinals.iter().map(|it| (it % BLOCK_ROWS, f32::NEG_INFINITY)));
+        let (block, texts) = (codes.block(ordinals[0] / BLOCK_ROWS), self.texts_of(segment, ordinals)?);
+        let probes = ordinals
+            .iter()
+            .zip(&texts)
+            .map(|(it, &text)| (it % BLOCK_ROWS, self.vector_reached(text, score)));
         let coded = block.code_query(self.settings.isa, self.vector(), &self.rotated);
-        block.bound_each(&coded, &unlimited, |place, [lower, _]| {
-            lowers.push(self.blend(texts[place], lower).value())
+        let mut list = Shortlist::new(ordinals.len() as u32, score);
+        block.bound_each(&coded, &Vec::from_iter(probes), |place, bounds| {
+            self.list((segment, ordinals[place]), texts[place], bounds, &mut list);
         });
-        Ok(lowers)
+        Ok(list.survivors().iter().filter(|it| self.estimate(it) > score).count())
     }
 
     /// Offers those of some documents with one score that pass. After one more than the limit, the floor covers the rest.
