@@ -35,14 +35,16 @@ impl ClusterState {
     }
 
     /// The command with which a leader of this lineage begins. It tells `beyond` how many lineages may have been lost,
-    /// since the lost stretch may have had forces of its own.
+    /// since the lost stretch may have had forces of its own. A log from before version 6 doesn't record its forces, so there one
+    /// counts only if the leader's command `is_first` of its lineage.
     pub fn opening(
         &self,
         leader_epoch: LeaderEpoch,
-        lineage: Lineage,
+        (lineage, is_first): (Lineage, bool),
         beyond: impl FnOnce(u32) -> Snapshot,
     ) -> Command {
-        if !self.awaits_confirmation(Safeguard::Access, lineage) || lineage <= self.last_begun() {
+        let is_forced = self.confirmed.get(&Safeguard::Access).map_or(is_first, |&it| it < lineage);
+        if !is_forced || lineage <= self.last_begun() {
             return Command::BeginLeaderEpoch(leader_epoch);
         }
         let after = beyond(lineage.0 - self.last_begun().0);
@@ -61,6 +63,9 @@ impl ClusterState {
             Arc::make_mut(&mut self.given_up).insert(lineage, (first, after.max(at)));
             self.skip_past(at, after);
             self.suspect_all_disks(at);
+            if !self.confirmed.contains_key(&Safeguard::Access) {
+                self.confirmed = Safeguard::ALL.map(|it| (it, Lineage(lineage.0 - 1))).into();
+            }
         }
         effective
     }

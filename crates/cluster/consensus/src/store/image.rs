@@ -8,6 +8,7 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use tideline_codec::stored::{self, Stored};
 use tideline_codec::{DecodeError, v1};
+use tideline_model::Lineage;
 use tideline_state::{ClusterId, Command};
 
 use super::frame;
@@ -202,6 +203,12 @@ impl Image {
 
     pub fn last(&self) -> Option<LogId> {
         self.entries.back().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    /// That of the last command, or else of the last entry that has been compacted.
+    pub fn lineage_of_commands(&self) -> Lineage {
+        let last = self.entries.iter().rfind(|entry| matches!(entry.payload, EntryPayload::Normal(_)));
+        last.map(|entry| entry.log_id).or(self.purged).map(|it| Tip::from(it).lineage()).unwrap_or_default()
     }
 
     /// What the seeds wrote after the first entry, unless it has been compacted or the cluster began without an id.

@@ -10,7 +10,7 @@ use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
 use openraft::{LinearizerOption, LogIdOptionExt, RaftMetrics, ReadPolicy, ServerState};
 use parking_lot::Mutex;
-use tideline_model::{Error, ErrorCode, NodeId, Snapshot};
+use tideline_model::{Error, ErrorCode, NodeId, Snapshot, Version};
 use tideline_state::{Command, Health, LeaderEpoch, Outcome, Refusal, Ticket, TicketTable};
 use tokio::time::{Instant, sleep};
 
@@ -181,8 +181,12 @@ impl Voter {
         let leader_epoch = self.leader_epoch_in(raft.metrics().borrow_watched().current_term);
         let (lineage, cluster_state) = self.context.tail.whole();
         let beyond = |lost| position_beyond(cluster_state.position(), lost, self.context.env.random());
+        let is_first = || {
+            self.context.config.settings.versions.newest >= Version::V6
+                && self.store.read(|image| image.lineage_of_commands()) < lineage
+        };
         (cluster_state.moment().leader_epoch != Some(leader_epoch))
-            .then(|| cluster_state.opening(leader_epoch, lineage, beyond))
+            .then(|| cluster_state.opening(leader_epoch, (lineage, is_first()), beyond))
     }
 
     /// The commands that committed intents oblige this leader to propose, or `None` if it can't tell. A force voids them.

@@ -61,31 +61,47 @@ fn awaited(cluster: &Cluster) -> [bool; 2] {
     tideline_state::Safeguard::ALL.map(|it| cluster.log(2).awaits_confirmation(it))
 }
 
-async fn forced_at_version_5() -> Cluster {
+/// The program that is forced supports versions up to `newest`.
+async fn forced_at_version_5(newest: Version) -> Cluster {
     let mut cluster = Cluster::new(3, 0);
     cluster.versions = VersionRange { oldest: Version::V4, newest: Version::V5 };
     cluster.start_all(1..=3);
     cluster.wait_ready().await;
-    cluster.versions.newest = Version::V6;
+    cluster.versions.newest = newest;
     force(&mut cluster).await;
+    // Real nodes register at once, and serve nothing before that.
+    cluster.log(2).commit(Command::Tick(1)).await.unwrap().unwrap();
+    cluster.log(2).read_index().await.unwrap();
+    cluster.versions.newest = Version::V6;
     cluster
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
-async fn a_force_back_to_a_log_from_before_version_6_awaits_confirmation() {
-    assert_eq!(awaited(&forced_at_version_5().await), [true; 2], "a known issue: see README.md");
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_a_force_after_the_upgrade_to_version_6_awaits_confirmation() {
-    let mut cluster = forced_at_version_5().await;
+async fn raise_to_version_6(cluster: &Cluster) {
     for node in (1..=3).map(NodeId) {
         let start = Command::Register { node, replaces: None, nonce: 0, supports: Version::V6 };
         cluster.log(1).commit(start).await.unwrap().unwrap();
     }
     cluster.log(1).require_version(Version::V6, "this program").await.unwrap();
     tokio::time::sleep(crate::A_WHILE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_force_back_to_a_log_from_before_version_6_awaits_confirmation() {
+    let cluster = forced_at_version_5(Version::V6).await;
+    assert_eq!(awaited(&cluster), [true; 2]);
+    raise_to_version_6(&cluster).await;
+    assert!(awaited(&cluster) == [true; 2] && cluster.log(2).cluster_state().has_drawn());
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_force_after_the_upgrade_to_version_6_awaits_confirmation() {
+    let mut cluster = forced_at_version_5(Version::V5).await;
+    for node in 1..=3 {
+        cluster.crash(node);
+        cluster.start(node);
+        cluster.wait_ready().await;
+    }
+    raise_to_version_6(&cluster).await;
     assert_eq!(awaited(&cluster), [false; 2]);
     force(&mut cluster).await;
     assert_eq!(awaited(&cluster), [true; 2]);
