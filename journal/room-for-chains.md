@@ -29,7 +29,7 @@ A purge is never refused, though it may add a chain. Nor can the bases of a coll
 
 A scope's chains follow from its history, since that is how a package is checked, and a purge leaves the digests. Beginning all chains again would have been less code, but would have made every other scope's receipts impossible to disclose.
 
-So the leader replays each scope that has no chains, and commits the result with its snapshot. The state notes the last write to each such scope, and refuses a result that is older. A scope that is written to without a pause
-as long as its replay therefore waits. Its events are held in memory meanwhile, at 80 bytes each, reserved twice over.
+So the leader replays each scope that has no chains, and commits the result with its snapshot. The state notes the last write to each such scope, and refuses a result that is older. From version 8 on
+it [adds the links that have come since](bugs/archives-and-purges/bug-busy-scope-is-never-mended.md) instead. Its events are held in memory meanwhile, at 80 bytes each, reserved twice over.
 
 Coordinators of 0.8.0 left out the links of such scopes. One of their commits could arrive after the mending, and the chain would then lack a write. So from version 7 on a commit must say that it has all links.

@@ -124,7 +124,7 @@ impl ScopeChainer {
         }
     }
 
-    /// Builds the chains of each scope that was given up. One that is written to meanwhile is left for the next call.
+    /// Builds the chains of each scope that was given up. One that has had too many writes meanwhile is left for the next call.
     async fn mend(&self, id: CollectionId) -> Result<()> {
         let collection = self.log.read_index().await?.collection_by_id(id)?.clone();
         let Some(chains) = &collection.scope_chains else { return Ok(()) };
@@ -132,7 +132,7 @@ impl ScopeChainer {
         loop {
             let mut scopes = self.scopes_after(&collection, collection.last_write, after).await?;
             let given_up = scopes.iter().filter(|value| !chains.covers(ScopeId::of(value)));
-            let mends = Vec::from_iter(given_up.map(|value| self.mend_scope(id, &chains.keys, value)));
+            let mends = Vec::from_iter(given_up.map(|value| self.mend_scope(id, value)));
             let mended: Vec<bool> = stream::iter(mends).buffered(SCOPES_AT_ONCE).try_collect().await?;
             are_all_mended &= !mended.contains(&false);
             if scopes.len() < SCOPES_PER_COMMAND {
@@ -146,8 +146,9 @@ impl ScopeChainer {
         Ok(())
     }
 
-    async fn mend_scope(&self, id: CollectionId, keys: &Arc<ScopeKeys>, scope: &Value) -> Result<bool> {
+    async fn mend_scope(&self, id: CollectionId, scope: &Value) -> Result<bool> {
         let collection = self.log.cluster_state().collection_by_id(id)?.clone();
+        let Some(keys) = collection.scope_chains.as_ref().map(|it| &it.keys) else { return Ok(false) };
         let as_of = collection.last_write;
         let chains = self.chains_of_scope(&collection, (keys, as_of), scope).await?;
         self.commit_unless_outdated(id, ScopeCommand::Mend { scope: ScopeId::of(scope), as_of, chains }).await

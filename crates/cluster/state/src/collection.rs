@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tideline_model::scope_chain::{MaskKey, ScopeChains};
 use tideline_model::{CollectionId, CollectionUid, Digest, DocId, Schema, ShardId, Snapshot, Value};
 
+use crate::missed_links::MissedLinks;
 use crate::origin::{KeyEnds, Origin, SnapshotRange};
 use crate::{ChainLink, Life, ShardRef, ShardState, Splits};
 
@@ -91,6 +92,8 @@ pub struct Collection {
     /// A collection that has scopes gets these once the cluster's version is 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scope_chains: Option<Arc<ScopeChains>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) missed_links: Option<Arc<MissedLinks>>,
     /// A collection without scopes gets this instead, once the cluster's version is 6.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mask_key: Option<MaskKey>,

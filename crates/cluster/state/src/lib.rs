@@ -32,6 +32,7 @@ mod intake;
 mod key_ends;
 mod leader_epochs;
 mod life_records;
+mod missed_links;
 mod model_sketch;
 mod moment;
 mod node;

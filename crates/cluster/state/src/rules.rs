@@ -314,6 +314,7 @@ impl ClusterState {
             restored_salts: Vec::new(),
             key_ends: Arc::default(),
             scope_chains: None,
+            missed_links: None,
             mask_key: None,
             sealed: Arc::default(),
             upgraded_after: None,

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tideline_model::scope_chain::{ChainMask, MaskKey, ScopeChains};
 use tideline_model::{CollectionId, Digest, Error, ShardId, Snapshot, Version};
 
+use crate::missed_links::MissedLinks;
 use crate::recent_ids::RecentIds;
 use crate::{ClusterState, Collection, Commit, Concern, IdHashes, Outcome, Refusal, ScopeCommand};
 
@@ -83,7 +84,10 @@ impl ClusterState {
             }
             (ScopeCommand::Mend { scope, as_of, chains: mended }, Some(old)) if !old.covers(*scope) => {
                 let mut chains = (**old).clone();
-                chains.mend(*scope, *as_of, mended)?.then_some(chains).ok_or(Refusal::Outdated)?
+                let caught_up =
+                    collection.missed_links.as_ref().and_then(|it| it.catch_up(*scope, *as_of, mended));
+                let (as_of, mended) = caught_up.as_ref().map_or((*as_of, mended), |it| (at, it));
+                chains.mend(*scope, as_of, mended)?.then_some(chains).ok_or(Refusal::Outdated)?
             }
             (ScopeCommand::FinishMending, Some(old)) if old.has_overflowed => {
                 let mut chains = (**old).clone();
@@ -98,7 +102,9 @@ impl ClusterState {
             }
             _ => return Ok(self.position),
         };
-        self.collection_mut(id).scope_chains = Some(Arc::new(chains));
+        let collection = self.collection_mut(id);
+        collection.missed_links.take_if(|_| !chains.has_overflowed);
+        collection.scope_chains = Some(Arc::new(chains));
         Ok(at)
     }
 
@@ -224,6 +230,12 @@ impl Collection {
             let chains = Arc::make_mut(chains);
             if scopes.has_own_salts {
                 chains.begin_own_salts(at);
+            }
+            let missed = scopes.links.iter().filter(|it| version >= Version::V8 && !chains.covers(it.0));
+            let missed = Vec::from_iter(missed.copied());
+            if !missed.is_empty() {
+                let all = self.missed_links.get_or_insert_with(|| MissedLinks::beginning_at(at).into());
+                Arc::make_mut(all).push(at, missed.into());
             }
             chains.extend(at, &scopes.links, version);
         }

@@ -13,7 +13,7 @@ fn story_at(version: Version) -> Story {
     let mut story = Story::new();
     for node in (1..=4).map(NodeId) {
         let replaces = story.state.incarnation(node);
-        story.log(&Command::Register { node, replaces, nonce: 0, supports: Version::V7 }).unwrap();
+        story.log(&Command::Register { node, replaces, nonce: 0, supports: Version::V8 }).unwrap();
     }
     story.log(&Command::BeginLeaderEpoch(LeaderEpoch(1))).unwrap();
     story.log(&Command::RaiseVersion(version)).unwrap();
@@ -92,4 +92,27 @@ fn a_scope_that_version_6_gave_up_is_mended_only_with_all_its_writes() {
     change(&mut story, mend(new, first)).unwrap();
     change(&mut story, ScopeCommand::FinishMending).unwrap();
     assert!(chains(&story).covers(scope(2000)));
+}
+
+#[test]
+fn a_scope_is_mended_while_writes_to_it_never_pause() {
+    let mut story = story_at(Version::V6);
+    extend(&mut story, 0..OLD_LIMIT + 1).unwrap();
+    story.log(&Command::RaiseVersion(Version::V8)).unwrap();
+    let (given_up, first) = (scope(OLD_LIMIT / 250), OLD_LIMIT / 250 * 250);
+    let mend =
+        |as_of| ScopeCommand::Mend { scope: given_up, as_of, chains: vec![(ChainId(0), Chain::default())] };
+    let forgotten = extend(&mut story, first..first + 1).unwrap();
+    (0..300).for_each(|_| _ = extend(&mut story, first..first + 250).unwrap());
+    assert_eq!(change(&mut story, mend(forgotten)), Err(Refusal::Outdated));
+
+    let (as_of, mut expected) = (story.cases().last_write, [Chain::default(); 2]);
+    for count in [1, 2, 1] {
+        let number = extend(&mut story, first..first + count).unwrap();
+        expected[..count].iter_mut().for_each(|chain| chain.extend(number, Digest::default()));
+        extend(&mut story, 0..1).unwrap();
+    }
+    change(&mut story, mend(as_of)).unwrap();
+    assert!(chains(&story).of_scope(given_up).map(|it| it.1.head).eq(expected.map(|it| it.head)));
+    change(&mut story, ScopeCommand::FinishMending).unwrap();
 }
