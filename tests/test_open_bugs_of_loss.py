@@ -1,5 +1,7 @@
 """Ways to lose an acknowledged change, or to get a wrong answer, that are still open."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 import tideline
@@ -27,13 +29,50 @@ def test_an_undated_request_that_comes_late_undoes_nothing_in_the_first_life_of_
     promise(status != b"200")
 
 
-@KNOWN_ISSUE
-def test_a_patch_that_adds_to_a_full_list_is_refused_or_takes_effect(cluster):
+FULL = [f"t{number}" for number in range(65_536)]
+
+
+@pytest.mark.parametrize("past", ["upsert", "set", "add"])
+def test_a_patch_that_adds_to_a_full_list_is_refused_or_takes_effect(cluster, past):
+    case = Case(cluster, attributes={"tags": "keywords"})
+    cases = cluster.client(retry_for_s=0).collection(case.name)
+    cases.write([{"id": "a", "tags": FULL[: -1 if past == "upsert" else 9]}, {"id": "b"}])
+    if past != "upsert":
+        cases.write(patch=[{"id": "a", past: {"tags": FULL[:-1]}}])
+
+    def add(*words, **more):
+        return {"add": {"tags": words}, **more}
+
+    def is_taken(route, body):
+        answer = case.send("POST", route, body)
+        assert answer.is_success or "over 65536 keywords" in answer.text, answer.text
+        return answer.is_success
+
+    assert not is_taken("/write", {"patch": [add("fits", "privileged", id="a")]})
+    assert is_taken("/write", {"patch": [add("fits", id="a")]})
+    assert not is_taken("/write", {"patch": [add("privileged", id=it) for it in "ba"]})
+    assert not is_taken("/patch", add("privileged", filter={"in": {"_id": ["a", "b"]}}))
+    assert not cases.search(filter={"eq": {"tags": "privileged"}}).hits
+    assert is_taken("/write", {"patch": [add("fits", id="a")]})
+    assert is_taken("/write", {"patch": [add("privileged", id="a", remove={"tags": ["t0"]})]})
+    assert ids(cases.search(filter={"eq": {"tags": "privileged"}})) == ["a"]
+
+
+@pytest.mark.parametrize("stored, each", [(65_533, 1), (0, 20_000)])
+def test_patches_that_race_for_the_last_room_in_a_list_lose_no_keyword(cluster, stored, each):
     case = Case(cluster, attributes={"tags": "keywords"})
     cases = cluster.client().collection(case.name)
-    cases.write([{"id": "a", "tags": [f"t{number}" for number in range(65_536)]}])
-    answer = case.send("POST", "/write", {"patch": [{"id": "a", "add": {"tags": ["privileged"]}}]})
-    promise(answer.is_client_error or cases.search(filter={"eq": {"tags": "privileged"}}).hits)
+    cases.write([{"id": "a", "tags": FULL[:stored]}])
+
+    def add(name):
+        words = [f"{name}{number}" for number in range(each)]
+        answer = case.send("POST", "/write", {"patch": [{"id": "a", "add": {"tags": words}}]})
+        assert answer.status_code in [200, 400, 429], answer.text
+        return words if answer.is_success else []
+
+    with ThreadPoolExecutor(6) as pool:
+        taken = [word for words in pool.map(add, "abcdef") for word in words]
+    assert taken and set(cases.document("a").attributes["tags"]) == {*FULL[:stored], *taken}
 
 
 @KNOWN_ISSUE

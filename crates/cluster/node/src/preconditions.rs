@@ -5,6 +5,8 @@
 //! conditional write demands that none of its documents has changed since some snapshot. A person may not change a
 //! document that is in the filter only by their own patches under another grant.
 
+mod list_room;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -16,6 +18,7 @@ use tideline_model::{
 use tideline_replication::Checked;
 use tideline_state::{ClusterState, Collection, IdHashes};
 
+use self::list_room::Additions;
 use crate::Node;
 
 /// Up to this many ids may be looked up in the node's own replicas. That happens on the request's async
@@ -66,6 +69,7 @@ pub(crate) struct Preconditions<'a> {
     moving: BTreeMap<DocId, Patch>,
     /// The person who writes, and their grant, if it has a filter. No patch can change a document's scope.
     person: Option<(&'a Arc<str>, &'a GroupGrant)>,
+    additions: Additions,
     is_first_check: AtomicBool,
 }
 
@@ -114,6 +118,7 @@ impl<'a> Preconditions<'a> {
             access_filter,
             moving,
             person: None,
+            additions: Additions::of(write),
             is_first_check,
         })
     }
@@ -135,11 +140,16 @@ impl<'a> Preconditions<'a> {
             return Err(Error::new(ErrorCode::Conflict, "a purge has overtaken this load"));
         }
         // What `Checked` says must stay true covers the second check too, since that tests the same attributes.
-        let (checked, admitted) = futures::join!(
+        let (checked, admitted, room) = futures::join!(
             self.check_documents(&cluster_state, collection),
-            self.require_none_self_admitted(&cluster_state, collection)
+            self.require_none_self_admitted(&cluster_state, collection),
+            Box::pin(self.additions.check(self.node, &cluster_state, collection))
         );
-        checked.and_then(|checked| admitted.map(|()| checked))
+        let (checked, (), room) = (checked?, admitted?, room?);
+        Ok(checked.into_iter().chain(room).reduce(|one, other| Checked {
+            at: one.at.min(other.at),
+            attributes: one.attributes.zip(other.attributes).map(|(one, other)| &one | &other),
+        }))
     }
 
     async fn require_none_self_admitted(
@@ -271,7 +281,8 @@ impl<'a> Preconditions<'a> {
         let filter = self.access_filter.as_ref().map(ValidatedAccessFilter::filter);
         let ids = if filter.is_some() { &self.ids } else { &self.ids[..self.required] };
         // If this node's own replicas have the documents, a small patch saves its round trip to the shards.
-        let is_here = |id| self.node.replication.replicas.surely_has(cluster_state, collection, id);
+        let replicas = &self.node.replication.replicas;
+        let is_here = |id| replicas.view_of(cluster_state, collection, id, &BTreeSet::new()).is_some();
         if filter.is_none() && ids.len() <= MAX_LOCAL_LOOK_UPS && ids.iter().all(is_here) {
             return Ok(None);
         }

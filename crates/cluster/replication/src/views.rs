@@ -56,23 +56,26 @@ impl Replicas {
         wanted.map(view).collect()
     }
 
-    /// Whether this node can tell, without a message or a wait, that the document exists in the newest
-    /// snapshot of `collection`. That is so if its own replica has the document, and none of the writes that
-    /// the replica has yet to apply could delete it.
-    pub fn surely_has(&self, cluster_state: &ClusterState, collection: &Collection, id: &DocId) -> bool {
+    /// A view that has the document, and these attributes of it, as the newest snapshot of `collection` has. This node knows
+    /// one without a message or a wait if its own replica has the document, and none of the writes that the replica has yet
+    /// to apply could delete it or change those.
+    pub fn view_of(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &Collection,
+        id: &DocId,
+        attributes: &BTreeSet<String>,
+    ) -> Option<View> {
         let shard_ref = ShardRef { collection: collection.id, shard: collection.shard_of(id) };
-        let Some((shard, index)) =
-            collection.shard(shard_ref.shard).zip(self.replica(shard_ref).and_then(|it| it.serving_index()))
-        else {
-            return false;
-        };
+        let (shard, index) = (collection.shard(shard_ref.shard)?, self.replica(shard_ref)?.serving_index()?);
         let applied = index.applied();
-        let no_attributes = BTreeSet::new();
         let is_spared =
-            |ids| cluster_state.has_spared(collection, &ids, Concern::Attributes(&no_attributes), applied);
-        index.view(applied).has(id)
-            && (!shard.may_have_changed(None, Some(&no_attributes), applied)
-                || IdHashes::of([id].into_iter()).is_some_and(is_spared))
+            |ids| cluster_state.has_spared(collection, &ids, Concern::Attributes(attributes), applied);
+        Some(index.view(applied)).filter(|view| {
+            view.has(id)
+                && (!shard.may_have_changed(None, Some(attributes), applied)
+                    || IdHashes::of([id].into_iter()).is_some_and(is_spared))
+        })
     }
 
     /// Says that a read found the replica damaged. It stops serving until it has checked its files, and has

@@ -1,6 +1,6 @@
 //! Small questions about ids and writes, which the write path and purges put to the shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryFutureExt;
 use serde::de::DeserializeOwned;
@@ -59,6 +59,23 @@ impl Searcher {
         let work = async {
             let coordinator = Coordinator::in_cluster_state(self, &trace, cluster_state, collection, None)?;
             coordinator.ask_about(&Task::Standings(since, filter.cloned()), ids).await
+        };
+        self.supervise(&trace, Options::default(), work).await
+    }
+
+    /// See [`Task::LongestList`]. It is of the newest snapshot in `cluster_state`.
+    pub async fn longest_lists(
+        &self,
+        cluster_state: &ClusterState,
+        collection: &str,
+        ids: &[DocId],
+        names: BTreeSet<String>,
+        exact_above: usize,
+    ) -> Result<Vec<usize>> {
+        let trace = Trace::default();
+        let work = async {
+            let coordinator = Coordinator::in_cluster_state(self, &trace, cluster_state, collection, None)?;
+            coordinator.ask_about(&Task::LongestList(names, exact_above), ids).await
         };
         self.supervise(&trace, Options::default(), work).await
     }

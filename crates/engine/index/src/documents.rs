@@ -1,6 +1,8 @@
 //! Reads a snapshot's documents by their ids.
 
-use tideline_model::{DocId, Document, Result};
+use std::collections::{BTreeMap, BTreeSet};
+
+use tideline_model::{DocId, Document, ErrorCode, Result, Value};
 use tideline_runtime::read_many;
 
 use crate::View;
@@ -42,6 +44,27 @@ impl View {
             self.patched(self.all_segments()[place as usize].read_attributes(ordinal)?, (place, ordinal))
         };
         self.read_page(ids, false, bytes, read).await
+    }
+
+    /// A length that none of these lists of the document exceeds. Its record is read only if that would be above `exact_above`.
+    pub fn longest_list(&self, id: &DocId, names: &BTreeSet<String>, exact_above: usize) -> Result<usize> {
+        let (place, ordinal) = match self.locate(id, None) {
+            Ok(Some(location)) => location,
+            Err(error) if error.code != ErrorCode::SnapshotPurged => return Err(error),
+            _ => return Ok(0),
+        };
+        let (segment, patches) = (&self.all_segments()[place as usize], self.patches_of(place, ordinal)?);
+        let longest = |mut attributes: BTreeMap<String, Value>| {
+            patches.apply(&mut attributes)?;
+            let length =
+                |name| if let Some(Value::Keywords(list)) = attributes.get(name) { list.len() } else { 0 };
+            Ok(names.iter().map(length).max().unwrap_or(0))
+        };
+        // Each keyword takes at least a byte of the record.
+        match segment.record_bytes(ordinal)? + longest(BTreeMap::new())? {
+            bound if bound <= exact_above => Ok(bound),
+            _ => longest(segment.read_attributes(ordinal)?.attributes),
+        }
     }
 
     async fn read_page(

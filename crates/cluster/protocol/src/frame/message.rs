@@ -161,6 +161,9 @@ pub enum Task {
     LastVersionsWith(Option<Box<PastQuery>>),
     /// Answered with the `Lives` of each requested id.
     Lives(Box<LivesQuery>),
+    /// Answered, for each requested id, with a length that none of these lists exceeds. It is exact if it is above this one. It
+    /// needs version 8.
+    LongestList(std::collections::BTreeSet<String>, usize),
     /// Answered with an `Option<String>` for each of the requested ids: its value of this keyword attribute. A shard
     /// may answer for only the first few, but for at least one.
     Groups(String),
@@ -209,6 +212,7 @@ impl Task {
             | Task::Groups(_)
             | Task::BestPassages(_)
             | Task::LastVersionsWith(_)
+            | Task::LongestList(..)
             | Task::Lives(_) => [None, None],
         };
         let after = match self {

@@ -37,7 +37,7 @@ impl LeafTask {
             Task::Presence(_) | Task::Standings(..) | Task::LastVersionsWith(_) => {
                 self.look_up(view, part, task).await?
             }
-            Task::Lives(_) => self.look_back(view, part, task).await?,
+            Task::Lives(_) | Task::LongestList(..) => self.look_back(view, part, task).await?,
             Task::Hashes { by, within, most } => {
                 let (by, within, most, mut pace) =
                     (by.clone(), within.clone(), *most, Pacer::within(&self.room));

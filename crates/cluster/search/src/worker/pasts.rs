@@ -35,6 +35,15 @@ pub(super) async fn answer(view: View, task: Task, ids: Vec<DocId>, mut pace: Pa
             }
             Ok(encode(&lives))
         }
+        Task::LongestList(names, exact_above) => {
+            let mut lengths = Vec::new();
+            for id in &ids {
+                let length = view.longest_list(id, &names, exact_above)?;
+                pace.spend(ID_EFFORT + length).await;
+                lengths.push(length);
+            }
+            Ok(encode(&lengths))
+        }
         Task::ScopesToErase => {
             let mut scopes = Vec::new();
             for id in &ids {
