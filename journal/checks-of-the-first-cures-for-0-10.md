@@ -17,13 +17,13 @@ The outside checks ran on `16bbe3f2`, before the last cures. All five conformanc
 
 Three new refusals meet programs that 0.9.0 served: `open_only` at a snapshot from before a closing, a closing during a split by hand, and a drop before the backup of a purge.
 
-The two readers compared the changed tests with the old ones. These are weaker and were not mended:
+The two readers compared the changed tests with the old ones. Three were weaker, and have been mended: the test of how often a manifest is read counts listings too, that of an earlier release's drop
+compares bytes again, and `Case.drop()` overrides the guard of drops only after a purge. One is not mended:
 
-- The test of how often a manifest is read doesn't count listings, and that of an earlier release's drop compares JSON in place of bytes.
-- `Case.drop()` always overrides the new guard of drops, which has tests of its own.
 - The recorded check raises alarms at two intended refusals: `open_only` after a closing, and a write dated before a scope's purge. A copy that excused them excused too much, so it is not kept.
 
-Nobody but their author read the changes to the tests of upgrades, of a provider's outage, of a purge whose client hangs up, of a timer whose mount goes, and of `salvage`'s flags. The cures for memory, backlogs and `salvage` have had no tester.
+A third reader found the changed tests of upgrades, of a provider's outage, of a purge whose client hangs up and of the simulation's erasures as strict, apart from what went with the rolling upgrade from 0.8.0.
+A reviewer's export had got `--ignore-hidden-relatives` without a check that it is needed, and has one now. Nobody but their author read the changes to the tests of a timer whose mount goes, and of `salvage`'s flags. The cures for memory, backlogs and `salvage` have had no tester.
 
 ## What they cost
 

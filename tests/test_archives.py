@@ -56,8 +56,11 @@ class Case:
         return subprocess.run(words, capture_output=True, text=True, timeout=TIMEOUT_S)
 
     def drop(self):
-        """Even if its archives lack a purge."""
-        self.ok("DELETE", "?keep_purged_in_archives=true")
+        """Even if its archives lack a purge. Nothing else may need the flag."""
+        plain = self.send("DELETE", "")
+        if not plain.is_success:
+            assert "keep_purged_in_archives" in plain.text and self.ok("GET", "")["last_purge"], plain.text
+            self.ok("DELETE", "?keep_purged_in_archives=true")
 
     def drop_and_restore(self, archive="archive"):
         self.drop()
@@ -161,7 +164,7 @@ def test_a_backup_takes_its_files_back_if_its_collection_is_replaced(case):
         if path.endswith("/seal"):
             if next(seals):
                 assert case.runs()
-                case.ok("DELETE", "")
+                case.drop()
                 case.ok("PUT", "", {})
                 return case.ok("GET", "/seal")
             case.purge("a")

@@ -3,6 +3,7 @@
 import json
 import shutil
 from pathlib import Path
+from urllib.parse import unquote
 
 import pytest
 
@@ -58,8 +59,13 @@ def test_no_backup_reads_a_manifest_more_than_a_few_times(lone_node, bucket):  #
         with bucket.behind(count) as url:
             lone_node.env["AWS_ENDPOINT"] = url
             lone_node.run("backup", "--archive", bucket.archive)
-        counts = [sum(f"{case.name}/manifest.json." in path for path in reads) for case in cases]
+        listings, files = (
+            [unquote(it) for it in reads if ("list-type" in it) == kind] for kind in (True, False)
+        )
+        counts = [sum(f"{case.name}/manifest.json" in path for path in files) for case in cases]
         assert max(counts) <= 3 and (is_first or min(counts) > 0)
+        counts = [sum(case.name in path for path in listings) for case in cases]
+        assert min(counts) > 0 and max(counts) <= (8 if is_first else 4)
 
 
 @pytest.mark.parametrize("renewals", ["sound", "altered", "missing"])

@@ -131,6 +131,7 @@ def test_a_drop_is_recorded_beside_a_backup_of_an_earlier_release(site, release)
     site.run("collection", "drop", case.name, "--yes")
     site.spawn("backup", *ALL).communicate()
     assert "left out" in site.run(*restore) and manifest_of(case.folder) == json.loads(before)
+    assert before.strip() in newest_record(case.folder).read_bytes()
     site.run(*restore, case.name)
 
 

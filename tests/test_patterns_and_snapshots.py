@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 import tideline
-from known_issues import promise
-from support import Cluster, eventually
+from known_issues import KNOWN_ISSUE, promise
+from support import PROGRAM, Cluster, eventually
 from test_pairs_of_changes import Gateway
 from test_second_site import sites  # noqa: F401
 
@@ -191,6 +191,21 @@ def test_values_of_an_attribute_that_came_later_change_no_rerun(cluster, kinds):
     )
     for answer in (it for it in answers if "hits" in it):
         assert search(cluster, {"receipt": answer["receipt"]}, "rerun").get("hits") == answer["hits"]
+
+
+@KNOWN_ISSUE
+def test_a_receipt_that_an_attribute_spoiled_under_0_9_reruns(previous, tmp_path):
+    with Cluster(tmp_path / "cluster", 1, previous) as cluster:
+        early, later = (cluster.client().create_collection(name) for name in ("m-early", "m-later"))
+        early.add_attributes({"issue": "keyword"})
+        early.write([{"id": "a", "issue": "7"}])
+        answer = search(cluster, {"collections": ["m-*"], "filter": {"eq": {"issue": "7"}}})
+        later.add_attributes({"issue": "integer"})
+        cluster.install(0, PROGRAM)
+        cluster.wait_until_ready()
+        again = search(cluster, {"receipt": answer["receipt"]}, "rerun")
+        assert "hits" in again or "differ in their type" in again["error"]["message"]
+        promise(again.get("hits") == answer["hits"], again)
 
 
 def test_a_ranking_keeps_to_the_collections_of_its_first_page(cluster):

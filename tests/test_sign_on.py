@@ -477,14 +477,14 @@ def test_a_reviewer_exports_families_and_an_old_snapshot_beside_a_colleagues_mar
 
     with Proxy(cluster, hide_after_the_first_page) as proxy:
         export = ["export", "families", "--match=w0", "--page-size=2", "--url", proxy.url, "-o", "out.jsonl"]
-        export.append("--ignore-hidden-relatives")
-        assert exported("--families=family") == "23456"
+        assert exported("--families=family", "--ignore-hidden-relatives") == "23456"
+        assert "--ignore-hidden-relatives" in cluster.refuse(*export, "--families=family")
         cluster.run("backup", "families", "--archive", "archive")
         assert "VERIFIED" in cluster.run(
             "verify", "out.jsonl.receipts.jsonl", "--archive=archive", "--signers=signers.json"
         )
         assert "--skip-hidden" in cluster.refuse(*export, "--snapshot", old)
-        assert exported("--snapshot", old, "--skip-hidden") == "246"
+        assert exported("--snapshot", old, "--skip-hidden", "--ignore-hidden-relatives") == "246"
         Path("batch.txt").write_text("w0\n")
         found = cluster.run("search", "families", "--batch=batch.txt", "--snapshot", old, "--url", proxy.url)
         assert re.findall(r"\bd(\d)\b", found) == list("246")

@@ -10,6 +10,6 @@
 if an archive has been beneath that. Earlier releases recorded no location. So a cluster that they have backed up refuses such a folder if it was there before the command: always for a closing, and for a backup until it knows any archive.
 To refuse every new location would have stopped scripts that begin an archive each day. To read `/etc/fstab` would have missed other ways of mounting. A backup into a second archive of 0.9.0 is still unguarded once.
 
-**Tests.** `test_a_missing_mount_gets_no_plain_archive`, `test_a_new_archive_needs_no_flag_after_an_upgrade`. No real mount was used.
+**Tests.** `test_a_missing_mount_gets_no_plain_archive`, `test_a_new_archive_needs_no_flag_after_an_upgrade`. They rename folders. A real mount was tried by hand.
 
 **Cost.** One more request for a restore, and an entry of the log for each new folder. A script that deletes every archive in a folder and then begins another there needs `--new-archive`.

@@ -482,7 +482,7 @@ fn a_small_purge_stays_known_when_a_large_one_of_its_collection_makes_room() {
     assert_eq!(story.state.undone_purge(story.cases()), None);
 }
 
-/// Its seal is the same as if nothing had been written at that number, as after 0.8.0 has sealed it anew.
+/// Releases up to 0.8.0 sealed such a collection anew without `vague_through`, just as if nothing had been written at that number.
 #[test]
 #[should_panic = "a known issue"]
 fn a_snapshot_that_a_restore_lost_before_version_4_stays_lost_in_another_cluster() {
@@ -492,7 +492,10 @@ fn a_snapshot_that_a_restore_lost_before_version_4_stays_lost_in_another_cluster
     story.log(&Command::DropCollection(story.shard_ref().collection)).unwrap();
     story.log(&beginning(&story, origin)).unwrap();
     story.state.snapshot_for(story.cases(), Some(lost)).unwrap_err();
-    let mut other = Story::with_nodes([(0, 0); 4]);
-    other.log(&beginning(&other, story.state.origin_for(story.cases()))).unwrap();
-    assert!(other.state.snapshot_for(other.cases(), Some(lost)).is_err(), "a known issue: see README.md");
+    let mut other = at_version_6(false);
+    let resealed = Origin { vague_through: None, ..story.state.origin_for(story.cases()) };
+    assert!(resealed.lost.is_empty() && resealed.through > lost);
+    other.log(&beginning(&other, resealed)).unwrap();
+    let is_refused = other.state.snapshot_for(other.cases(), Some(lost)).is_err();
+    assert!(is_refused || other.cases().vague_through() >= Some(lost), "a known issue: see README.md");
 }
