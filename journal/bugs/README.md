@@ -225,6 +225,8 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A salvage left out documents after a cancelled split](log-and-replicas/bug-salvage-after-a-cancelled-split.md)
 - [After two forces a salvage gave an older version, or none](log-and-replicas/bug-salvage-after-two-forces.md)
 - [A search that raced a drop blamed dead replicas](log-and-replicas/bug-search-that-races-a-drop.md)
+- [A patch that added to a full list was acknowledged, and added nothing](log-and-replicas/bug-patch-adds-to-a-full-list.md)
+- [A force back to a log from before version 6 suspended nothing](log-and-replicas/bug-force-to-an-old-log.md)
 
 ## Import and export
 
@@ -683,6 +685,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [An archive confirmed a guess at a purged document, despite its salt](archives-and-purges/bug-trace-confirms-a-guess.md)
 - [A node that was down was removed with its quarantined files](archives-and-purges/bug-silent-node-is-removed-with-its-quarantine.md)
 - [A drop passed although an archive still had purged text](archives-and-purges/bug-drop-passes-an-archive-with-purged-text.md)
+- [A scope without its hash chains was not mended while it was written to](archives-and-purges/bug-busy-scope-is-never-mended.md)
 
 ## Access and connections
 
