@@ -94,6 +94,8 @@ fn check_sweep(
     let coded = Vec::from_iter(queries.iter().map(|query| code_query(isa, block, query)));
     let requests = Vec::from_iter((0..queries.len()).map(|place| {
         let threshold = (0..30).filter_map(|_| *scores[place].choose(chance).unwrap()).fold(0.0, f32::max);
+        // The rows at the ends of blocks must all be shown.
+        let threshold = if matches!(place, 3 | 4) { f32::NEG_INFINITY } else { threshold };
         Request { coded: &coded[place], wanted: &sets[place.saturating_sub(2)], threshold }
     }));
     let mut shown = vec![vec![None; count]; requests.len()];
