@@ -13,7 +13,7 @@ use crate::shards::Shards;
 
 /// Text is mostly skipped, so a slice of it can be longer for the same time.
 pub const TEXT_SLICE_FACTOR: u32 = 8;
-/// A search pays for each of its slices. So if many share a pass over a large shard, its slices are this much wider.
+/// A search pays for each of its slices. So if many share a pass over large shards, its slices are this much wider.
 const WIDE_SLICE_FACTOR: u32 = WIDE_ROWS / BLOCK_ROWS;
 /// 2^32 over the golden ratio. Its multiples fill a circle as evenly as any can.
 const GOLDEN_STEP: u32 = 0x9e37_79b9;
@@ -80,13 +80,14 @@ impl Plan {
         is_wide: impl FnOnce(u64) -> bool,
     ) -> Result<Self> {
         check_shape(&shards.views, query)?;
-        let Settings { slice_rows, least_wide_rows, threads, .. } = *settings;
-        let is_wide = LazyCell::new(|| is_wide(count_up_to(slice_rows, &passing)));
-        let is_in_large_shard = |segment: u32| {
-            let all = shards.views[shards.owner(segment)].segments().unwrap_or_default().iter();
-            let rows = all.filter_map(SegmentView::codes).map(|codes| codes.entries_of(0..u32::MAX).len());
-            rows.sum::<usize>() >= least_wide_rows as usize * threads.div_ceil(4)
-        };
+        let Settings { slice_rows, wide_rows_per_thread, threads, .. } = *settings;
+        let segments = shards.segments()?;
+        let is_wide = LazyCell::new(|| {
+            let rows =
+                segments.iter().filter_map(SegmentView::codes).map(|it| it.entries_of(0..u32::MAX).len());
+            rows.sum::<usize>() >= wide_rows_per_thread * threads
+                && is_wide(count_up_to(slice_rows, &passing))
+        });
         let is_confirmed = passing.iter().all(|it| it.unconfirmed.is_none());
         let span = match query.ranking {
             Ranking::Vector(_) | Ranking::Sum { .. } | Ranking::Sorted(Sort::Sample(_)) => slice_rows,
@@ -95,11 +96,14 @@ impl Plan {
             Ranking::Listing | Ranking::Text(_) => slice_rows * TEXT_SLICE_FACTOR,
         };
         let mut slices = Vec::new();
-        for ((segment, reader), passing) in (0..).zip(shards.segments()?.iter()).zip(&passing) {
+        for ((segment, reader), passing) in (0..).zip(segments.iter()).zip(&passing) {
             let codes =
                 reader.codes().filter(|_| matches!(query.ranking, Ranking::Vector(_) | Ranking::Sum { .. }));
-            let may_be_wide = codes.is_some_and(Codes::has_wide_blocks) && is_in_large_shard(segment);
-            let span = if may_be_wide && *is_wide { WIDE_SLICE_FACTOR * span } else { span };
+            let span = if codes.is_some_and(Codes::has_wide_blocks) && *is_wide {
+                WIDE_SLICE_FACTOR * span
+            } else {
+                span
+            };
             Slicer { segment, reader, codes, rows: span }.cut(&passing.documents, span, &mut slices);
         }
         // Ties are not broken by the segment's identity, since that is an address and the simulation must replay.

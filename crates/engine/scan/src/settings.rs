@@ -17,8 +17,9 @@ pub struct Settings {
     /// A node is *crowded* if so many searches for each thread have lately waited for shared sweeps at once. The slices
     /// of those are then four times as wide. With fewer searches, threads would lack work at the end of a pass.
     pub crowd_per_thread: usize,
-    /// A shard with fewer rows, for each four threads, has no wide slices. They would be too few to be a fair sample.
-    pub least_wide_rows: u32,
+    /// Shards with fewer rows for each thread get no wide slices. Each thread begins its first slice with a poor cutoff,
+    /// which would then cost more than the others save.
+    pub wide_rows_per_thread: usize,
     /// Searches running or waiting. One more is refused as `overloaded`.
     pub max_searches: usize,
     /// A `similar` that no more of a node's documents pass is found by a vector search.
@@ -36,7 +37,7 @@ impl Default for Settings {
             threads,
             slice_rows: BLOCK_ROWS,
             crowd_per_thread: 4,
-            least_wide_rows: 4 * WIDE_ROWS,
+            wide_rows_per_thread: 8 * WIDE_ROWS as usize,
             few_similar: 512,
             most_unswept_rows: 2048,
             ..Self::small()
@@ -52,7 +53,7 @@ impl Settings {
             isa: Isa::best(),
             slice_rows: 16,
             crowd_per_thread: 1,
-            least_wide_rows: 0,
+            wide_rows_per_thread: 0,
             max_searches: 16_384,
             few_similar: 4,
             most_unswept_rows: 0,

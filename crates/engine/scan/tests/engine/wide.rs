@@ -86,7 +86,7 @@ async fn wide_slices_lose_no_hit_are_taken_only_in_a_crowd_and_reserve_their_lis
 
     let case = |vector| twin.case(&Search::top(10, Ranking::Vector(vector)), SNAPSHOT).unwrap();
     let plain = case(corpus().document(7).vector.unwrap());
-    let too_small = Settings { least_wide_rows: 2 * BLOCK_ROWS, ..settings(0) };
+    let too_small = Settings { wide_rows_per_thread: BLOCK_ROWS as usize, ..settings(0) };
     for (settings, slices) in [(settings(0), 1), (settings(1), 2), (too_small, 2)] {
         // Each slice is reported once.
         let counter = watcher(|_| false);
