@@ -124,17 +124,22 @@ impl Purges {
         }
     }
 
-    /// Asks which of the attachments that may be purged ones are stored.
+    /// Asks which of the attachments that may be purged ones are stored beside those. A logo may be in a million other families.
     fn query_for_siblings(&self, suspects: &[Suspect]) -> Option<PurgedMailQuery> {
-        let doubted = suspects.iter().filter(|it| self.attachments_like(it).next().is_some());
-        let doubted = Vec::from_iter(doubted.map(|it| it.document));
-        let kin = BTreeSet::from_iter(doubted.iter().filter_map(|it| MailMessage::content_of(it)));
-        let values =
-            BTreeSet::from_iter(doubted.iter().filter_map(|it| it.attributes.get(MailMessage::BODY_DIGEST)));
-        let stored = Filter::In {
-            attribute: MailMessage::BODY_DIGEST.into(),
-            values: values.into_iter().cloned().collect(),
+        let (mut kin, mut digests, mut families) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for suspect @ Suspect { document, .. } in suspects {
+            let purged = BTreeSet::from_iter(self.attachments_like(suspect).map(|it| it.0.message));
+            if !purged.is_empty() {
+                kin.extend(MailMessage::content_of(document));
+                digests.extend(document.attributes.get(MailMessage::BODY_DIGEST).cloned());
+                families.extend(purged.into_iter().map(|it| Value::Keyword(it.to_owned())));
+            }
+        }
+        let among = |name: &str, values: BTreeSet<_>| Filter::In {
+            attribute: name.into(),
+            values: values.into_iter().collect(),
         };
+        let stored = Filter::And(vec![among("family", families), among(MailMessage::BODY_DIGEST, digests)]);
         (!kin.is_empty()).then(|| PurgedMailQuery { kin, stored: Some(stored), ..PurgedMailQuery::default() })
     }
 
