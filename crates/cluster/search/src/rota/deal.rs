@@ -110,27 +110,26 @@ impl Layout {
     /// best `rank`, and among those to the one that could take the most shards, which then takes them all.
     ///
     /// It begins at a `random` shard. From a fixed one, nearly all covers would use the same nodes.
-    pub fn cover<R: Ord>(
+    pub fn cover<R: Ord + Copy>(
         &self,
         shards: &[usize],
         rank: impl Fn(usize) -> R,
         random: usize,
     ) -> Vec<Option<usize>> {
-        let (mut chosen, mut is_open) = (vec![None; self.shards()], vec![false; self.shards()]);
-        shards.iter().for_each(|&shard| is_open[shard] = true);
+        // Each shard that has no place yet has the best rank among its replicas, and is left to one of that rank.
+        let (mut chosen, mut open) = (vec![None; self.shards()], vec![None; self.shards()]);
+        shards.iter().for_each(|&shard| open[shard] = self.places_of(shard).map(&rank).max());
+        let held = |place: usize| self.holdings[place].iter().map(|&slot| self.slots[slot].1);
         let (before, after) = shards.split_at(random % shards.len().max(1));
         for &shard in after.iter().chain(before) {
-            let held = |place: usize| self.holdings[place].iter().map(|&slot| self.slots[slot].1);
-            let places = self.places_of(shard).filter(|_| is_open[shard]);
-            let turn = (random >> 16) % self.slots_of(shard).len().max(1);
-            let bid = |&place: &usize| (rank(place), held(place).filter(|&it| is_open[it]).count());
-            if let Some(place) = places.clone().skip(turn).chain(places.take(turn)).max_by_key(bid) {
-                // A shard that has a replica of a better rank is left to that.
-                let is_best = |it: usize| self.places_of(it).all(|other| rank(other) <= rank(place));
-                for it in held(place) {
-                    if is_open[it] && is_best(it) {
-                        (chosen[it], is_open[it]) = (Some(place), false);
-                    }
+            let Some(best) = open[shard] else { continue };
+            let places = self.places_of(shard).filter(|&place| rank(place) == best);
+            let turn = (random >> 16) % places.clone().count();
+            let bid = |&place: &usize| held(place).filter(|&it| open[it] == Some(best)).count();
+            let place = places.clone().skip(turn).chain(places.take(turn)).max_by_key(bid);
+            for it in place.into_iter().flat_map(held) {
+                if open[it] == Some(best) {
+                    (chosen[it], open[it]) = (place, None);
                 }
             }
         }
@@ -371,6 +370,15 @@ mod tests {
     fn searches_draw_each_piece_alike() {
         let owners = Vec::from_iter((0..8).map(|draw| ring(3, 1).owner(&[5, 0, 3], 0, draw).unwrap()));
         assert_eq!(owners, [0, 0, 0, 0, 0, 2, 2, 2]);
+    }
+
+    #[test]
+    fn a_cover_that_has_a_favourite_node_takes_the_others_that_complete_it() {
+        let (layout, shards) = (scattered(6, 24), Vec::from_iter(0..24));
+        for random in 0..24 {
+            let chosen = layout.cover(&shards, |place| place == 0, random);
+            assert_eq!(BTreeSet::from_iter(chosen).len(), 2);
+        }
     }
 
     #[test]
