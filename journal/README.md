@@ -65,6 +65,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Searches that had become dearer](none-dearer.md): huge pages for small planes, sparse filters, and each kind of search beside 0.6.0.
 - [One core and 1.25 million documents](a-quarter-node.md): the limits of that case, larger files, planes that follow the scans, and what stands in the way.
 - [What a full shard has left](what-a-full-shard-has-left.md): its last measurement, the profiles of the missed targets, and trials that gained nothing.
+- [What a node pays once for each search](what-a-search-pays-once.md): fewer best texts under a cutoff, why shards share no basis, and a write's reads of the log.
 - [Weighted sums](weighted-sums.md): the best texts first, and why a sum still costs more than 1.3 vector searches.
 - [Keywords a term at a time](term-at-a-time.md): block bounds, required terms and plain phrases, beside tantivy.
 - [What a segment costs a word](what-a-segment-costs-a-word.md): term counts from the scan, linear sums for long queries, and a fair comparison with tantivy.
@@ -159,6 +160,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Purges of kept data](purges-of-kept-data.md): erasing from a lost history, by the collection's uid.
 - [Going on after a power cut](going-on-after-a-power-cut.md): when voters may do without some nodes, and what the model found.
 - [Planning by zones and bytes](planning-by-zones-and-bytes.md): the rule of the spread, sizes in the log, and room for writes.
+- [Bands](bands.md): why a short search asked half of a cluster without zones, and now asks a third.
 - [Scattered shards](scattered-shards.md): how many peers a node needs, and collections that size themselves.
 - [Detours, and a cold node](detours.md): one way round a broken link for all requests, and a hash that warms the cache.
 - [Splitting shards](splits.md): new shards are built beside the old ones, like the target of a move.

@@ -40,8 +40,7 @@ for their host in each. They were `three_nodes.py --shard-documents 30000 --seco
 | 1,000 writes a second: CPU, ms | 2.7; 2.5; 2.4 | 4.1; 3.9; 4.0 |
 | Their median, ms | 20.6; 20.8; 20.1 | 26.4; 24.4; 25.0 |
 
-No cure was timed alone. The writes' likely cause is that [every caller is now confirmed by the log](bugs/access/bug-replaced-key-through-a-stalled-node.md), twice. A route that confirms after its body could do without the first read.
-For the searches, the first suspect is that threads now give their freed pages back (`scheduler/src/heaps.rs`).
+The cause was that [every caller was confirmed by the log](bugs/access/bug-replaced-key-through-a-stalled-node.md), twice. We had also suspected the threads that give their freed pages back. [Both were measured later](what-a-search-pays-once.md#what-the-first-cures-cost), and the reads removed.
 
 ## Leads
 

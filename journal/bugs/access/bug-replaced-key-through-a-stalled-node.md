@@ -10,4 +10,4 @@
 
 **Test.** `tests/test_stalled_nodes_and_keys.py` sends every route of the OpenAPI document to a paused node, with either key.
 
-**Cost.** A request with the root key, or with none, now makes the reads of the log that one with an API key always made: one before it begins, and one more after a body. Searches make none. Small writes without a key took [29 to 56% more CPU](../../checks-of-the-first-cures-for-0-10.md#what-they-cost) after this and the other cures.
+**Cost.** A request with the root key, or with none, now makes the reads of the log that one with an API key always made: one before it begins, and one more after a body. Searches make none. A write with such a key is [judged by the read that it makes anyway](../../what-a-search-pays-once.md#what-the-first-cures-cost), which `tests/test_writes_through_a_stalled_node.py` tests.

@@ -19,7 +19,9 @@ pub(crate) enum PlacementOrder {
     /// Each lap after the first is shuffled anew, so that the work of a slow or failed node goes to many others, in small
     /// parts. Small collections thus keep to a few groups of nodes, and few pairs of failures stop any of them. Shards
     /// beyond [`SHARDS_PER_NODE`] for each node lie where the first ones do.
-    Scattered { seed: u64 },
+    ///
+    /// From version 8 it `has_bands`: see [`Placer::bands`].
+    Scattered { seed: u64, has_bands: bool },
     /// Each lap begins one node later than the last, so a node shares shards with four neighbours. This is the order
     /// below version 7.
     Ring,
@@ -32,7 +34,10 @@ impl ClusterState {
     /// The order for the shards of the collection with this uid.
     pub(crate) fn placement_order(&self, uid: Option<CollectionUid>) -> PlacementOrder {
         match uid.filter(|_| self.version >= Version::V7) {
-            Some(uid) => PlacementOrder::Scattered { seed: u128::from_le_bytes(uid.0) as u64 },
+            Some(uid) => PlacementOrder::Scattered {
+                seed: u128::from_le_bytes(uid.0) as u64,
+                has_bands: self.version >= Version::V8,
+            },
             None => PlacementOrder::Ring,
         }
     }
@@ -49,6 +54,7 @@ struct Candidate<'a> {
     room: Option<usize>,
     /// Its place in the shuffle of its present lap.
     lot: u64,
+    band: usize,
 }
 
 impl<'a> Placer<'a> {
@@ -62,7 +68,7 @@ impl<'a> Placer<'a> {
         let held = state.replicas_by_node();
         let candidate = |NodeState { spec: node, .. }: &'a NodeState| {
             let held = held.get(&node.id).copied().unwrap_or(0);
-            Candidate { node, given: 0, held, room: Some(usize::MAX), lot: 0 }
+            Candidate { node, given: 0, held, room: Some(usize::MAX), lot: 0, band: 0 }
         };
         let mut candidates =
             Vec::from_iter(state.nodes().filter(|node| node.takes_replicas()).map(candidate));
@@ -84,6 +90,8 @@ impl<'a> Placer<'a> {
     /// Chooses the nodes for all replicas of so many new shards.
     pub fn place_shards(mut self, shards: u32, replicas: u32) -> Vec<Vec<NodeId>> {
         let (nodes, replicas) = (self.candidates.len(), replicas as usize);
+        let bands = self.bands(shards as usize, replicas);
+        self.candidates.iter_mut().enumerate().for_each(|(place, each)| each.band = place % bands);
         let mut placements: Vec<Vec<NodeId>> = Vec::new();
         for shard in 0..shards as usize {
             let twin = placements.get(shard % (SHARDS_PER_NODE as usize * nodes)).map_or(&[][..], |it| it);
@@ -102,6 +110,17 @@ impl<'a> Placer<'a> {
         placements
     }
 
+    /// Into how many *bands* the nodes are dealt. They stand in for zones in a cluster that has only one: a shard gets a replica
+    /// in each. So a short search asks only one band, where it would need more than half of all nodes to find every shard.
+    fn bands(&self, shards: usize, replicas: usize) -> usize {
+        let nodes = self.candidates.len();
+        let has_bands = matches!(self.order, PlacementOrder::Scattered { has_bands: true, .. })
+            && self.candidates.windows(2).all(|pair| pair[0].node.zone == pair[1].node.zone)
+            && nodes.is_multiple_of(replicas)
+            && shards * replicas > nodes;
+        if has_bands { replicas } else { 1 }
+    }
+
     /// Chooses the best node for one more replica of a shard whose other replicas are on the nodes `beside`.
     fn place(&mut self, beside: &[&NodeSpec], twin: &[NodeId], is_last_lap: bool) -> &'a NodeSpec {
         let ids = Vec::from_iter(beside.iter().map(|node| node.id));
@@ -110,6 +129,8 @@ impl<'a> Placer<'a> {
                 (each.room.is_some_and(|room| each.given >= room), each.room.is_none());
             (crowding_of(each.node, beside.iter().copied()), is_full, is_silent, each.given)
         };
+        let bands =
+            Vec::from_iter(self.candidates.iter().filter(|it| ids.contains(&it.node.id)).map(|it| it.band));
         let tiebreak = |each: &Candidate| match self.order {
             PlacementOrder::Scattered { .. } => {
                 let held = if is_last_lap { each.held } else { 0 };
@@ -121,10 +142,11 @@ impl<'a> Placer<'a> {
         let ranked = Vec::from_iter(free.map(|each| (rank(each), each)));
         let least = ranked.iter().map(|it| it.0).min();
         let equals = ranked.into_iter().filter(|it| Some(it.0) == least).map(|it| it.1);
-        let best =
-            equals.min_by_key(|each| tiebreak(each)).expect("there are at least as many nodes as replicas");
+        let best = equals
+            .min_by_key(|each| (bands.contains(&each.band), tiebreak(each)))
+            .expect("there are at least as many nodes as replicas");
         best.given += 1;
-        if let PlacementOrder::Scattered { seed } = self.order {
+        if let PlacementOrder::Scattered { seed, .. } = self.order {
             best.lot = lot([seed, best.node.id.0.into(), best.given as u64]);
         }
         self.peers.join(best.node.id, &ids);

@@ -51,6 +51,26 @@ fn a_node_gets_two_peers_for_each_replica_up_to_about_24() {
 }
 
 #[test]
+fn from_version_8_a_third_of_the_nodes_of_one_zone_hold_every_shard() {
+    for (nodes, shards, least_peers) in [(6, 24, 4), (9, 32, 6), (30, 120, 12), (99, 396, 20)] {
+        let placed = |version| {
+            let mut state = ClusterState { version, ..zoned(&vec![0; nodes], &[]) };
+            create(&mut state, shards, 100);
+            state
+        };
+        let is_banded = |state: &ClusterState| {
+            state
+                .shards()
+                .all(|(_, it)| BTreeSet::from_iter(it.nodes_after_move().map(|it| it.0 % 3)).len() == 3)
+        };
+        let state = placed(Version::V8);
+        assert!(is_banded(&state) && !is_banded(&placed(Version::V7)), "{nodes} nodes");
+        assert!(state.nodes().all(|node| Peers::of(only(&state)).count(node.spec.id) >= least_peers));
+        assert_eq!(plan_moves(&state, &Conditions::default(), at_most(8)), []);
+    }
+}
+
+#[test]
 fn a_cluster_that_grows_or_repairs_itself_stays_scattered() {
     let mut state = scattered(3, 240);
     grow(&mut state, &three_zones(57));
