@@ -150,11 +150,13 @@ impl Rows<'_> {
 
     /// Like [`Block::sweep`]. `visit` gets a request's place, a document, and its close bounds.
     pub fn sweep(&self, isa: Isa, requests: &[Request], visit: &mut dyn FnMut(usize, u32, [f32; 2]) -> f32) {
-        let Some(documents) = self.hull(requests.iter().map(|it| it.wanted)) else { return };
+        let (sets, places) = block::distinct_sets(requests);
+        let Some(documents) = self.hull(sets.iter().copied()) else { return };
         let mut all = Vec::from_iter(requests.iter().map(Progress::new));
         for number in self.blocks_of(self.entries(documents)) {
-            let wanted = Vec::from_iter(all.iter().map(|progress| self.widened(&progress.unseen, number)));
-            let of_entries = requests.iter().zip(&wanted).zip(&all).map(|((request, wanted), progress)| {
+            let wanted = Vec::from_iter(sets.iter().map(|set| self.widened(set, number)));
+            let wanted = places.iter().map(|&place| &wanted[place]);
+            let of_entries = requests.iter().zip(wanted).zip(&all).map(|((request, wanted), progress)| {
                 let coded = self.coded_for(request.coded.passages(), number);
                 Request { coded, wanted, threshold: progress.threshold }
             });
