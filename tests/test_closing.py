@@ -384,7 +384,7 @@ def test_no_backup_of_another_cluster_changes_a_closed_collection(lone_node, tmp
         copy.ok("DELETE", "/holds/case-1")
         copy.purge("a")
         assert "only copy" in trial.refuse("backup", *COLD)
-        copy.ok("DELETE", "")
+        copy.drop()
         trial.spawn("backup", *COLD).communicate()
     assert {it: it.read_bytes() for it in matter.folder.iterdir()} == files
     matter.command("open")
