@@ -10,26 +10,31 @@ const WORD_BYTES: usize = u64::BITS as usize;
 /// After a character beyond ASCII, at least so many bytes go to the analyzer.
 const LEAST_ANALYZED_BYTES: usize = 48;
 
-/// How the words of all phrases begin: a row for the first byte, with a bit for the second. Only their low five bits
-/// count, in which the cases of a letter agree.
+/// How the words of all phrases begin: a row for the first two bytes, with a bit for the third. Only their low five
+/// bits count, in which the cases of a letter agree.
 #[derive(Default)]
-pub(super) struct Beginnings([u32; 32]);
+pub(super) struct Beginnings(Box<[[u32; 32]; 32]>);
 
 impl Beginnings {
     pub fn add(&mut self, prefix: &str) {
         match *prefix.as_bytes() {
-            [] => self.0.fill(u32::MAX),
-            [first] => self.0[usize::from(first % 32)] = u32::MAX,
-            [first, second, ..] => self.0[usize::from(first % 32)] |= 1 << (second % 32),
+            [] => self.0.fill([u32::MAX; 32]),
+            [first] => self.0[low_bits(first)].fill(u32::MAX),
+            [first, second] => self.0[low_bits(first)][low_bits(second)] = u32::MAX,
+            [first, second, third, ..] => self.0[low_bits(first)][low_bits(second)] |= 1 << low_bits(third),
         }
     }
 
     /// If not, the token with which these bytes begin fits no word.
     #[inline]
     fn may_fit(&self, bytes: &[u8]) -> bool {
-        let low_bits = |place| bytes.get(place).map_or(0, |byte| byte % 32);
-        self.0[usize::from(low_bits(0))] >> low_bits(1) & 1 == 1
+        let at = |place| bytes.get(place).copied().map_or(0, low_bits);
+        self.0[at(0)][at(1)] >> at(2) & 1 == 1
     }
+}
+
+fn low_bits(byte: u8) -> usize {
+    usize::from(byte % 32)
 }
 
 /// The tokens of one piece of a text.
