@@ -6,22 +6,13 @@ use tideline_model::score;
 use crate::embedding::Role;
 use crate::rng::{SeededRng, Zipf};
 use crate::synthetic::{Purpose, spell};
-use crate::{Corpus, Shape};
+use crate::{Copies, Corpus, Shape};
 
 const FLOODS: u64 = 8;
 /// Uneven groups number one for so many documents. The largest then has about a tenth of all copies, and most have a few.
 const DOCUMENTS_PER_GROUP: u64 = 10;
 /// How far a search's vector lies from its original's, as a share of the length.
 const QUERY_NOISES: [f32; 4] = [0.0, 0.01, 0.1, 0.5];
-
-/// How the copies of a corpus are grouped, and what their vectors are like.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Copies {
-    /// Whether they form a few equal groups, in place of many of uneven size.
-    pub are_floods: bool,
-    /// Whether the vectors are those of [`Shape::Embedding`], in place of [`Shape::Plain`].
-    pub are_embeddings: bool,
-}
 
 /// The document that a group's copies were made from.
 pub(crate) struct Original {

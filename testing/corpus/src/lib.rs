@@ -17,8 +17,7 @@ mod rng;
 mod synthetic;
 
 pub use adversary::{Adversary, Limits};
-pub use copies::Copies;
 pub use firm::{Firm, Request, Task};
 pub use mix::{Class, Kind, Mix};
 pub use rng::SeededRng;
-pub use synthetic::{Corpus, Settings, Shape};
+pub use synthetic::{Copies, Corpus, Settings, Shape};

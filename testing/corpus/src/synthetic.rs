@@ -10,7 +10,6 @@ use tideline_model::{
     AttributeKind, Change, DocId, Document, Metric, Passage, Schema, TokenRule, Value, Write, score,
 };
 
-use crate::copies::Copies;
 use crate::embedding::{Embeddings, Role};
 use crate::rng::{SeededRng, Zipf};
 
@@ -85,6 +84,15 @@ pub enum Shape {
     Embedding,
     /// Half of the documents are exact or near copies, and every search is about one of their originals.
     Copies(Copies),
+}
+
+/// How the copies of a corpus are grouped, and what their vectors are like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Copies {
+    /// Whether they form a few equal groups, in place of many of uneven size.
+    pub are_floods: bool,
+    /// Whether the vectors are those of [`Shape::Embedding`], in place of [`Shape::Plain`].
+    pub are_embeddings: bool,
 }
 
 impl Shape {
