@@ -37,5 +37,6 @@ Nine nodes of one thread held 36,000 documents in 18 shards. The clusters ran at
 
 ## What it costs
 
-A node has as many peers as it would with three zones: four in place of five among six nodes, and six in place of eight among nine. A slow or dead node's work goes to those. We did not time that.
+A node has as many peers as it would with three zones: four in place of five among six nodes, and six in place of eight among nine. A slow or dead node's work goes to those.
+Yet with one of nine nodes paused, the fullest of the others took 0.77, 0.79 and 0.81 ms for a search, against 0.95, 0.89 and 0.88 without bands. That was with 32 shards, and 44 answers of each cluster were checked first. A slow node was not timed.
 Collections that were placed before version 8 keep their layout, and so do clusters of other sizes.
