@@ -67,29 +67,42 @@ impl Kernel for Avx512 {
         packs: [&[Piece]; N],
         fetch: impl Fn(usize),
     ) -> [[__m512i; TILE_ROWS]; N] {
-        // SAFETY: the caller gave aligned packs, with the pieces that `Query::near` makes for such rows.
-        let load = |piece: usize| packs.map(|pack| unsafe { *pack.as_ptr().cast::<__m512i>().add(piece) });
+        // `array::map` lacks the target features. Some builds leave it as a call, and then keep the sums in memory.
+        let load = |piece: usize| {
+            let mut queries = [_mm512_setzero_si512(); N];
+            for i in 0..N {
+                // SAFETY: the caller gave aligned packs, with the pieces that `Query::near` makes for such rows.
+                queries[i] = unsafe { *packs[i].as_ptr().cast::<__m512i>().add(piece) };
+            }
+            queries
+        };
         let add_products = |sums: &mut [[__m512i; TILE_ROWS]; N], piece: usize| {
             let queries = load(1 + piece);
             for (number, row) in tile.iter().enumerate() {
                 // SAFETY: as above.
                 let row = unsafe { _mm_loadu_si128(row.as_ptr().cast::<__m128i>().add(piece)) };
-                for (sums, query) in sums.iter_mut().zip(queries) {
-                    sums[number] = _mm512_dpbusd_epi32(sums[number], _mm512_broadcast_i32x4(row), query);
+                for i in 0..N {
+                    sums[i][number] = _mm512_dpbusd_epi32(sums[i][number], _mm512_broadcast_i32x4(row), queries[i]);
                 }
             }
         };
-        let mut sums = load(0).map(|start| [start; TILE_ROWS]);
         // With one pack, a second set of sums, or each product would wait for the one before.
         let mut odd = [[_mm512_setzero_si512(); TILE_ROWS]; N];
+        let (mut sums, starts) = (odd, load(0));
+        for i in 0..N {
+            sums[i] = [starts[i]; TILE_ROWS];
+        }
         for line in 0..tile[0].len() {
             fetch(line);
-            for piece in [0, 2].map(|piece| line * LINE_PIECES + piece) {
+            for half in 0..2 {
+                let piece = line * LINE_PIECES + 2 * half;
                 add_products(&mut sums, piece);
                 add_products(if N == 1 { &mut odd } else { &mut sums }, piece + 1);
             }
         }
-        sums[0].iter_mut().zip(odd[0]).for_each(|(sum, odd)| *sum = _mm512_add_epi32(*sum, odd));
+        for row in 0..TILE_ROWS {
+            sums[0][row] = _mm512_add_epi32(sums[0][row], odd[0][row]);
+        }
         sums
     }
 
