@@ -26,7 +26,9 @@ from pathlib import Path
 from harness.rig import CHECKPOINT_SECONDS, ROOT, Member, local_cluster, output, pinned, wait_until_ready
 
 USERS = "--users 500 --uneven-users"
-DEEP = f"{USERS} --k 10=70,100=15,1000=5,10000=10"
+DEPTHS = "--k 10=70,100=15,1000=5,10000=10"
+DEEP = f"{USERS} {DEPTHS}"
+VECTORS = "--kinds text=25,vector=40,sum=10,rrf=25 --in-one-matter 20"
 LOADS = {
     "mix": USERS,
     "small": f"{USERS} --k 10=85,100=15",
@@ -35,8 +37,10 @@ LOADS = {
     "deep-one-user": f"{DEEP} --burst 20 --burst-of-one-user",
     "deep-large": f"{DEEP} --burst 60",
     "deep-large-one-user": f"{DEEP} --burst 60 --burst-of-one-user",
-    "deep-no-users": "--k 10=70,100=15,1000=5,10000=10 --burst 20",
-    "deep-vectors": f"{DEEP} --burst 20 --kinds text=25,vector=40,sum=10,rrf=25 --in-one-matter 20",
+    "deep-no-users": f"{DEPTHS} --burst 20",
+    "deep-vectors": f"{DEEP} --burst 20 {VECTORS}",
+    "deep-vectors-one-user": f"{DEEP} --burst 60 --burst-of-one-user {VECTORS}",
+    "deep-vectors-no-users": f"{DEPTHS} --burst 60 {VECTORS}",
 }
 GOAL_MS = 1000
 DEEP_K = 10_000
