@@ -3,11 +3,13 @@
 //!     cargo run --release -p tideline-kernels --example sweep_rate
 //!
 //! The codes are noise, and nearly no row passes, so only the loops are timed: the dense part at 128 dimensions, and the
-//! flat part at 768. Each figure is the least, the median and the most of five passes over 262,144 rows, taken in turns.
+//! flat part and whole rows at 768. Each figure is the least, the median and the most of five passes over 262,144 rows, taken in turns.
 
 use std::time::Instant;
 
-use tideline_kernels::{Factors, Forecast, Integers, Isa, Measures, Plane, PlaneQuery, PlaneRequest};
+use tideline_kernels::{
+    Factors, Forecast, Integers, Isa, Measures, Multiplier, Plane, PlaneQuery, PlaneRequest, Query,
+};
 
 const PLANES: usize = 12;
 const BLOCK_ROWS: usize = 16_384;
@@ -29,6 +31,17 @@ fn query(isa: Isa, number: usize, [rough, close]: [usize; 2]) -> PlaneQuery {
     PlaneQuery::new(isa, [&weighted, &whole], 0, &[i32::MAX; 2 * PLANES], forecast)
 }
 
+fn whole_pass_ns(isa: Isa, codes: &[u8], together: usize) -> f64 {
+    let queries = Vec::from_iter((0..together).map(|_| Query::near(isa, &mut [0.5; 64 * PLANES]).0));
+    let (mut multiplier, rows) = (Multiplier::new(isa), Vec::from_iter(0..ROWS as u32));
+    multiplier.load(&Vec::from_iter(&queries));
+    let start = Instant::now();
+    for (rows, next) in rows.chunks(256).zip(rows.chunks(256).cycle().skip(1)) {
+        multiplier.multiply(codes, rows, next);
+    }
+    start.elapsed().as_secs_f64() * 1e9 / (ROWS * together) as f64
+}
+
 fn main() {
     let bytes = Vec::from_iter((0..64 * (PLANES * ROWS + 1)).map(noise));
     let codes = bytes[bytes.as_ptr().align_offset(64)..].as_chunks().0;
@@ -46,8 +59,13 @@ fn main() {
         start.elapsed().as_secs_f64() * 1e9 / (ROWS * together) as f64
     };
     let all = Vec::from_iter(Isa::available().filter(|isa| !format!("{isa:?}").contains("Portable")));
-    for (name, depths, together) in [("dense", [4, 4], 16), ("dense", [4, 4], 96), ("flat", [25, 24], 96)] {
-        let passes = [(); 5].map(|()| Vec::from_iter(all.iter().map(|&isa| pass_ns(isa, depths, together))));
+    let planar = [("dense", Some([4, 4]), 16), ("dense", Some([4, 4]), 96), ("flat", Some([25, 24]), 96)];
+    for (name, depths, together) in planar.into_iter().chain([16, 32, 96].map(|it| ("whole", None, it))) {
+        let pass_ns = |&isa: &Isa| match depths {
+            Some(depths) => pass_ns(isa, depths, together),
+            None => whole_pass_ns(isa, codes.as_flattened(), together),
+        };
+        let passes = [(); 5].map(|()| Vec::from_iter(all.iter().map(pass_ns)));
         for (place, isa) in all.iter().enumerate() {
             let mut times = passes.each_ref().map(|pass| pass[place]);
             times.sort_unstable_by(f64::total_cmp);

@@ -82,7 +82,8 @@ impl Kernel for Avx512 {
                 // SAFETY: as above.
                 let row = unsafe { _mm_loadu_si128(row.as_ptr().cast::<__m128i>().add(piece)) };
                 for i in 0..N {
-                    sums[i][number] = _mm512_dpbusd_epi32(sums[i][number], _mm512_broadcast_i32x4(row), queries[i]);
+                    sums[i][number] =
+                        _mm512_dpbusd_epi32(sums[i][number], _mm512_broadcast_i32x4(row), queries[i]);
                 }
             }
         };

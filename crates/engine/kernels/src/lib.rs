@@ -141,6 +141,8 @@ impl Isa {
     fn pack_width(self, queries: usize) -> usize {
         match self.0 {
             #[cfg(target_arch = "x86_64")]
+            Kind::Amx if queries >= tiles::LEAST_IN_WORD_TILES => tiles::WORD_TILE_QUERIES,
+            #[cfg(target_arch = "x86_64")]
             Kind::Amx | Kind::Avx512Vnni if queries <= avx512::MAX_UNPACKED => 1,
             #[cfg(target_arch = "x86_64")]
             Kind::Amx | Kind::Avx512Vnni => avx512::Avx512::PACKED,
@@ -154,6 +156,9 @@ impl Isa {
 
     fn multiply(self, tiles: Tiles) {
         match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `available` saw the features, and got the tiles, before it made `self`.
+            Kind::Amx if tiles.is_by_words() => unsafe { planes::multiply_in_tiles(tiles.by_words()) },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `available` saw the features before it made `self`.
             Kind::Amx | Kind::Avx512Vnni => unsafe { avx512::multiply(tiles) },

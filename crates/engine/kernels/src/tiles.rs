@@ -20,6 +20,11 @@ pub const TILE_ROWS: usize = 4;
 const GROUP_TILES: usize = 4;
 /// The next group is prefetched during this many rounds. Later rounds run without prefetch instructions.
 const MAX_FETCHING_ROUNDS: usize = 3;
+/// With AMX, a pack has so many queries, and a line has one word of each.
+pub const WORD_TILE_QUERIES: usize = 16;
+/// Tiles need a copy of the rows, so VNNI is quicker for fewer queries. See `journal/bursts-of-deep-searches.md`.
+#[cfg(target_arch = "x86_64")]
+pub const LEAST_IN_WORD_TILES: usize = 32;
 
 pub type Line = [u8; LINE_BYTES];
 /// Rows that are multiplied together.
@@ -68,6 +73,8 @@ pub struct Multiplier {
     /// For each query, its sums with the latest rows, and some padding.
     sums: Vec<Aligned>,
     rows: usize,
+    #[cfg(target_arch = "x86_64")]
+    copy: Vec<Aligned>,
 }
 
 /// The arguments of [`Multiplier::multiply`].
@@ -76,6 +83,20 @@ pub struct Tiles<'a> {
     rows: &'a [u32],
     next: &'a [u32],
     multiplier: &'a mut Multiplier,
+}
+
+/// The same, for packs that are laid out by words. Each of their lines and those of `copy` is aligned.
+#[cfg(target_arch = "x86_64")]
+pub struct WordTiles<'a> {
+    pub codes: &'a [Line],
+    pub row_lines: usize,
+    pub rows: &'a [u32],
+    pub next: &'a [u32],
+    pub packs: &'a [Line],
+    /// For each query of each pack, one for each row, up to a multiple of 16.
+    pub sums: &'a mut [i32],
+    /// Room for 64 rows.
+    pub copy: &'a mut [Line],
 }
 
 impl Multiplier {
@@ -89,6 +110,8 @@ impl Multiplier {
             packed: Vec::new(),
             sums: Vec::new(),
             rows: 0,
+            #[cfg(target_arch = "x86_64")]
+            copy: Vec::new(),
         }
     }
 
@@ -104,7 +127,12 @@ impl Multiplier {
         let packed = resized::<Piece>(&mut self.packed, self.packs * self.pack_pieces);
         for (pack, queries) in packed.chunks_mut(self.pack_pieces.max(1)).zip(queries.chunks(width)) {
             for (place, query) in queries.iter().enumerate() {
-                pack.chunks_exact_mut(width).zip(&query.pieces).for_each(|(to, piece)| to[place] = *piece);
+                match width {
+                    WORD_TILE_QUERIES => {
+                        interleave::<i32>(cast_slice_mut(pack), width, place, cast_slice(&query.pieces))
+                    }
+                    _ => interleave(pack, width, place, &query.pieces),
+                }
             }
         }
     }
@@ -124,6 +152,11 @@ impl Multiplier {
     }
 }
 
+#[inline(always)]
+fn interleave<T: Copy>(pack: &mut [T], width: usize, place: usize, query: &[T]) {
+    pack.chunks_exact_mut(width).zip(query).for_each(|(to, part)| to[place] = *part);
+}
+
 /// Makes room for `length` values. The old content is not cleared.
 fn resized<T: Pod>(buffer: &mut Vec<Aligned>, length: usize) -> &mut [T] {
     buffer.resize(buffer.len().max((length * size_of::<T>()).div_ceil(LINE_BYTES)), Aligned::zeroed());
@@ -139,6 +172,20 @@ impl<'a> Tiles<'a> {
     #[cfg(target_arch = "x86_64")]
     pub fn is_packed(&self) -> bool {
         self.multiplier.pack_width > 1
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    pub fn is_by_words(&self) -> bool {
+        self.multiplier.pack_width == WORD_TILE_QUERIES
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    pub fn by_words(self) -> WordTiles<'a> {
+        let Self { codes, rows, next, multiplier } = self;
+        let &mut Multiplier { row_lines, packs, pack_pieces, .. } = multiplier;
+        let packs = cast_slice(&cast_slice::<_, Piece>(&multiplier.packed)[..packs * pack_pieces]);
+        let copy = resized(&mut multiplier.copy, u64::BITS as usize * row_lines);
+        WordTiles { codes, row_lines, rows, next, packs, sums: cast_slice_mut(&mut multiplier.sums), copy }
     }
 
     /// # Safety

@@ -53,8 +53,8 @@ proptest! {
     #[test]
     fn sums_are_exact_for_any_rows_and_alignment(
         bytes in vec(any::<u8>(), (ROWS * 5 + 1) * LINE_BYTES),
-        queries in vec(vec(-1.0f32..=1.0, 5 * LINE_BYTES), 0..40),
-        rows in vec(0..ROWS as u32, 0..40),
+        queries in vec(vec(-1.0f32..=1.0, 5 * LINE_BYTES), 0..70),
+        rows in vec(0..ROWS as u32, 0..140),
         lines in 1..=5usize,
         offset in 0..LINE_BYTES,
     ) {
@@ -143,6 +143,13 @@ fn check_worst_rows(query: &[f32]) {
         |positive, negative| query.iter().map(move |&value| if value > 0.0 { positive } else { negative });
     let codes: Vec<u8> = [row(255, 0), row(0, 255), row(255, 255), row(0, 0)].into_iter().flatten().collect();
     check_sums(&codes, &[0, 1, 2, 3], &[query]);
+}
+
+#[test]
+fn the_largest_products_of_the_longest_rows_are_exact_for_many_queries() {
+    let codes = [[u8::MAX; MAX_CODE_BYTES], [0; MAX_CODE_BYTES]].concat();
+    let queries: [&[f32]; 2] = [&[1.0; MAX_CODE_BYTES], &[-1.0; MAX_CODE_BYTES]];
+    check_sums(&codes, &[0, 1], &queries.repeat(17));
 }
 
 #[test]

@@ -41,6 +41,13 @@ impl<'a> Ahead<'a> {
         Self { lines, rows_on: (group + 1) * GROUP_ROWS }
     }
 
+    /// Fetches just these lines.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub fn at(lines: &'a [*const Line]) -> Self {
+        Self { lines, rows_on: 0 }
+    }
+
     /// Fetches its line of this number, if it has so many.
     #[inline(always)]
     pub fn fetch_one(self, number: usize) {

@@ -30,7 +30,7 @@ mod tests;
 use bytemuck::{Pod, Zeroable};
 
 #[cfg(target_arch = "x86_64")]
-pub(crate) use kernel::has_sound_amx;
+pub(crate) use kernel::{has_sound_amx, multiply_in_tiles};
 pub use plan::Forecast;
 pub use probes::Probe;
 pub use query::{Factors, Integers, PlaneQuery, RoughLimits};

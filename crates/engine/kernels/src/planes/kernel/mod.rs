@@ -12,9 +12,11 @@ mod portable;
 #[cfg(any(test, target_arch = "x86_64"))]
 pub(super) mod tiled;
 mod transposed;
+#[cfg(target_arch = "x86_64")]
+mod whole_rows;
 
 #[cfg(target_arch = "x86_64")]
-pub(crate) use amx::has_sound_amx;
+pub(crate) use {amx::has_sound_amx, whole_rows::multiply_in_tiles};
 
 use std::ops::Range;
 

@@ -123,7 +123,13 @@ impl<Unit: TileUnit> Kernel for Tiled<Unit> {
 
     fn test(&mut self, pack: &Pack, passing: &mut [u64]) {
         let queries = &self.queries[self.firsts[pack.number]..][..pack.slots[0].depth / 2];
-        multiply(&mut self.unit, pack.planes, pack.group, queries, pack.ahead, &mut self.sums);
+        multiply(
+            &mut self.unit,
+            |it| lines(&pack.planes[it], pack.group),
+            queries,
+            pack.ahead,
+            &mut self.sums,
+        );
         // SAFETY: the constructor chose a test that this processor can run.
         unsafe { (self.test)(&self.sums, pack, passing) };
     }
@@ -158,7 +164,7 @@ impl<Unit: TileUnit> Kernel for Tiled<Unit> {
         let (tiles, excesses) = &self.flat_packs[number];
         // Survivors are shown between two calls, so the tiles are not kept.
         self.unit.configure();
-        multiply(&mut self.unit, planes, group, tiles, ahead, &mut self.sums);
+        multiply(&mut self.unit, |it| lines(&planes[it], group), tiles, ahead, &mut self.sums);
         self.unit.release();
         let digits: &[[i32; PACK]; GROUP_ROWS] = cast_ref(&self.sums);
         let (rows, excesses) = (lines(&planes[0], group), *excesses);
@@ -179,10 +185,9 @@ impl<Unit: TileUnit> Kernel for Tiled<Unit> {
 
 /// A group's first planes, by one tile of `queries` each.
 #[inline(always)]
-fn multiply(
+pub(super) fn multiply<'a>(
     unit: &mut impl TileUnit,
-    planes: &[Plane],
-    group: usize,
+    plane: impl Fn(usize) -> &'a [Line; GROUP_ROWS],
     queries: &[SumTile],
     ahead: Ahead,
     sums: &mut [SumTile; STRIPES],
@@ -194,8 +199,8 @@ fn multiply(
     for (number, tile) in queries.iter().enumerate() {
         ahead.part(number, queries.len()).fetch_all();
         match number % 2 {
-            0 => add_plane::<4>(unit, lines(&planes[number], group), tile),
-            _ => add_plane::<5>(unit, lines(&planes[number], group), tile),
+            0 => add_plane::<4>(unit, plane(number), tile),
+            _ => add_plane::<5>(unit, plane(number), tile),
         }
     }
     unit.store::<0>(cast_mut(&mut sums[0]));
