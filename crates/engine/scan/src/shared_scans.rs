@@ -122,8 +122,9 @@ impl SharedScans {
         self.members.len().max(self.timetable.peak(now)) >= self.crowd
     }
 
-    /// The job's plan must have at least one slice.
-    pub fn join(&mut self, job: Arc<Job>, now: Instant) -> (MemberId, Joined) {
+    /// The job's plan must have at least one slice. Turns have lately had so many `cores`.
+    pub fn join(&mut self, job: Arc<Job>, cores: f32, now: Instant) -> (MemberId, Joined) {
+        self.timetable.note_cores(cores, now);
         let id = MemberId(self.joined);
         self.joined += 1;
         let user = user_of(&job);

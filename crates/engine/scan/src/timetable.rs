@@ -15,6 +15,11 @@ const FETCH_COST_IN_SEARCHES: f64 = 16.0;
 /// The share of the threads' time that may go to fetching rows before searches are held. A smaller one saves only
 /// time that would be idle, since on a full node the queue fills the passes, and it multiplies the latency.
 const FETCH_SHARE: f64 = 1.0 / 4.0;
+/// That is not so if others want the cores too, such as the async threads or another node. The system gives turns their
+/// part at once, so no queue forms, and thin passes take time that is not idle. So the share falls with this power of the part
+/// of their cores that turns really get, to a least share. See `journal/bursts-of-deep-searches.md`.
+const SCARCITY_POWER: i32 = 3;
+const LEAST_FETCH_SHARE: f64 = 1.0 / 64.0;
 /// The longest hold needs this many searches to have been here at once lately. With fewer, a wait would bring little
 /// company, so holds are shorter in proportion.
 const CROWD: usize = 32;
@@ -23,8 +28,9 @@ const PEAK_MEMORY: Duration = Duration::from_millis(500);
 
 pub struct Timetable {
     threads: usize,
+    fetch_share: f64,
     longest_hold: Duration,
-    /// Until this time, the sweeps so far have used up the CPU budget that [`FETCH_SHARE`] allows.
+    /// Until this time, the sweeps so far have used up the CPU budget that `fetch_share` allows.
     budget_free_at: Instant,
     /// The most searches at once in the period before this one and in this one, and when this one began.
     peaks: [usize; 2],
@@ -34,7 +40,14 @@ pub struct Timetable {
 impl Timetable {
     pub fn new(settings: &Settings, now: Instant) -> Self {
         let Settings { threads, longest_hold, .. } = *settings;
-        Self { threads, longest_hold, budget_free_at: now, peaks: [0; 2], period_began: now }
+        Self {
+            threads,
+            fetch_share: FETCH_SHARE,
+            longest_hold,
+            budget_free_at: now,
+            peaks: [0; 2],
+            period_began: now,
+        }
     }
 
     /// When a pass should begin for a search that has just come, and with which `searches` are here.
@@ -58,9 +71,15 @@ impl Timetable {
         if now > self.period_began + 2 * PEAK_MEMORY { 0 } else { self.peaks[0].max(self.peaks[1]) }
     }
 
+    /// Without a crowd, the threads mostly take the cores from each other, as they help with a few searches.
+    pub fn note_cores(&mut self, cores: f32, now: Instant) {
+        let part = if self.peak(now) < CROWD / 2 { 1.0 } else { f64::from(cores) / self.threads as f64 };
+        self.fetch_share = (FETCH_SHARE * part.powi(SCARCITY_POWER)).max(LEAST_FETCH_SHARE);
+    }
+
     pub fn note_sweep(&mut self, searches: usize, began: Instant, now: Instant) {
         let fetching = FETCH_COST_IN_SEARCHES / (FETCH_COST_IN_SEARCHES + searches as f64);
-        let cost = (now - began).mul_f64(fetching / (FETCH_SHARE * self.threads as f64));
+        let cost = (now - began).mul_f64(fetching / (self.fetch_share * self.threads as f64));
         self.budget_free_at = (self.budget_free_at.max(began) + cost).min(now + self.longest_hold);
     }
 }
@@ -102,6 +121,17 @@ mod tests {
     #[test]
     fn a_cheap_pass_is_soon_repeated() {
         assert_eq!(hold(48, 8 * MS, 1), 2 * MS);
+    }
+
+    #[test]
+    fn a_crowds_passes_are_rarer_when_others_want_the_cores_too() {
+        let hold = |(peak, cores)| {
+            let (mut timetable, now) = after_a_pass(peak, Duration::ZERO);
+            timetable.note_cores(cores, now);
+            timetable.note_sweep(16, now, now + 16 * MS);
+            (timetable.departure(1, now) - now).as_millis()
+        };
+        assert_eq!([(48, 4.0), (48, 2.0), (48, 0.0), (12, 2.0)].map(hold), [8, 64, 128, 8]);
     }
 
     #[test]

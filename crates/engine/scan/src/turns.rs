@@ -74,7 +74,8 @@ impl Turns {
     fn join(self: Arc<Self>, job: Arc<Job>, turn: &mut Turn) {
         let context = job.context.clone();
         let runtime = job.runtime.clone();
-        let (member, joined) = self.shared_scans.lock().join(job, Instant::now());
+        let cores = self.scheduler.cores();
+        let (member, joined) = self.shared_scans.lock().join(job, cores, Instant::now());
         match joined {
             Joined::Leads(released) => {
                 released.into_iter().for_each(|(member, context)| self.submit_lead(member, context));
