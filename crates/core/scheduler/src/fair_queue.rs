@@ -5,9 +5,6 @@
 //! are within their share, the oldest item goes first. Ordinary users always are, so in an overload
 //! their requests end one after another, and are not all late together.
 //!
-//! A burst would make a busy user's requests wait until everyone else's backlog had gone. So users may have *credit*: until that is
-//! used up, an item that others have passed for long goes first. Credit delays others once, and changes no share in the long run.
-//!
 //! A third level shares each user's time between two [`Length`]s of request.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,8 +21,6 @@ pub(crate) const MAX_LEAD: Duration = Duration::from_millis(10);
 const GREEDY_LEAD: Duration = Duration::from_millis(5);
 /// A member is alone once it has been charged this much, and no other anything.
 const ALONE_AFTER: Duration = Duration::from_millis(50);
-/// Items that are up to this much younger go before those of a user who is over their share and has credit left.
-const PASSED_FOR: Duration = Duration::from_millis(150);
 
 /// A user's short and long requests queue apart. Otherwise the short ones would wait for the whole of an
 /// older long one.
@@ -56,21 +51,15 @@ pub struct FairQueue<T> {
     keys: Level<Level<Level<Items<T>>>>,
     pushed: u64,
     len: usize,
-    /// How far ahead of their share a user may get on credit.
-    credit: Duration,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self::with_credit(Duration::ZERO)
+        Self { keys: Level::default(), pushed: 0, len: 0 }
     }
 }
 
 impl<T> FairQueue<T> {
-    pub fn with_credit(credit: Duration) -> Self {
-        Self { keys: Level::default(), pushed: 0, len: 0, credit }
-    }
-
     pub fn len(&self) -> usize {
         self.len
     }
@@ -144,9 +133,9 @@ impl<T> FairQueue<T> {
         change: impl FnOnce(&mut Items<T>) -> R,
     ) -> R {
         let key_weight = account.weight.max(1).into();
-        self.keys.update(account.key, key_weight, Duration::ZERO, cost.of_account_ns, |users| {
-            users.update(account.user, 1, self.credit, cost.of_account_ns, |lengths| {
-                lengths.update(is_long.into(), 1, Duration::ZERO, cost.of_length_ns, change)
+        self.keys.update(account.key, key_weight, cost.of_account_ns, |users| {
+            users.update(account.user, 1, cost.of_account_ns, |lengths| {
+                lengths.update(is_long.into(), 1, cost.of_length_ns, change)
             })
         })
     }
@@ -178,8 +167,6 @@ struct Level<B> {
     within_share: BTreeSet<(Place, u64)>,
     /// These are ordered by the time that they have used.
     over_share: BTreeSet<(u64, u64)>,
-    /// Those who were over their share but within their credit when they last changed.
-    on_credit: BTreeSet<(Place, u64)>,
     /// What a member of weight 1 would have had so far, if it always had a backlog.
     fair_ns: u64,
     /// The total weight of the members that have a backlog.
@@ -211,27 +198,15 @@ impl<B: Backlog> Level<B> {
     fn next_member(&self) -> Option<&Member<B>> {
         let least_over = || self.over_share.first().map(|(_, id)| id);
         let id = self.within_share.first().map(|(_, id)| id).or_else(least_over)?;
-        let usual = &self.members[id];
-        let is_overdue = |(oldest, _): &&(Place, u64)| {
-            usual.backlog.head().is_some_and(|it| oldest.since + PASSED_FOR < it.since)
-        };
-        Some(self.on_credit.first().filter(is_overdue).map_or(usual, |(_, id)| &self.members[id]))
+        Some(&self.members[id])
     }
 
-    fn update<R>(
-        &mut self,
-        id: u64,
-        weight: u64,
-        credit: Duration,
-        cost_ns: u64,
-        change: impl FnOnce(&mut B) -> R,
-    ) -> R {
+    fn update<R>(&mut self, id: u64, weight: u64, cost_ns: u64, change: impl FnOnce(&mut B) -> R) -> R {
         let member = self.members.entry(id).or_default();
         match member.backlog.head() {
             Some(head) => {
                 self.weight -= member.weight;
                 self.within_share.remove(&(head, id));
-                self.on_credit.remove(&(head, id));
                 self.over_share.remove(&(member.used_ns, id));
             }
             // A member that was idle gets no credit for the time that it left unused.
@@ -245,11 +220,7 @@ impl<B: Backlog> Level<B> {
             self.last_charged = (id, cost_ns + if last == id { charged_ns } else { 0 });
         }
         let result = change(&mut member.backlog);
-        if let Some(head) = member.backlog.head() {
-            let lead = Duration::from_nanos(member.used_ns.saturating_sub(self.fair_ns));
-            if MAX_LEAD < lead && lead <= credit {
-                self.on_credit.insert((head, id));
-            }
+        if member.backlog.head().is_some() {
             self.weight += weight;
             self.over_share.insert((member.used_ns, id));
         }
@@ -280,7 +251,6 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-    const CREDIT: Duration = Duration::from_millis(100);
 
     fn account(key: u64, user: u64, weight: u32) -> Account {
         Account { key, user, weight }
@@ -288,7 +258,7 @@ mod tests {
 
     /// The percentage of the time that each gets, if it always has so many turns of such a cost waiting.
     fn shares(senders: &[(Account, usize, Duration)]) -> Vec<u32> {
-        let mut queue = FairQueue::with_credit(CREDIT);
+        let mut queue = FairQueue::default();
         let began = Instant::now();
         for (sender, &(account, in_flight, _)) in senders.iter().enumerate() {
             (0..in_flight).for_each(|_| _ = queue.push(account, Length::Short, began, sender));
@@ -338,45 +308,6 @@ mod tests {
             }
         }
         assert_eq!(queue.len(), 0);
-    }
-
-    /// One user sends so many turns of 1 ms at once, while others keep the core full with a turn each. Returns when the
-    /// one's last turn ends, if it does in ten seconds, and the longest wait of the others.
-    fn beside_a_crowd(mut queue: FairQueue<u32>, burst: u32) -> (Option<u32>, u32) {
-        let (began, busy) = (Instant::now(), account(0, u64::MAX, 1));
-        (0..burst).for_each(|_| _ = queue.push(busy, Length::Short, began, u32::MAX));
-        let (mut left, mut longest_wait, mut users) = (burst, 0, 0..);
-        let mut come = |queue: &mut FairQueue<u32>, now: u32| {
-            queue.push(account(0, users.next().unwrap(), 1), Length::Short, began + now * MS, now);
-        };
-        (0..50).for_each(|_| come(&mut queue, 0));
-        for now in 0..10_000 {
-            let (sender, _) = queue.peek().unwrap();
-            match queue.pop().unwrap() {
-                u32::MAX => left -= 1,
-                came => {
-                    longest_wait = longest_wait.max(now - came);
-                    come(&mut queue, now);
-                }
-            }
-            queue.charge(sender, Length::Short, MS);
-            if left == 0 {
-                return (Some(now), longest_wait);
-            }
-        }
-        (None, longest_wait)
-    }
-
-    #[test]
-    fn a_burst_within_the_credit_does_not_wait_for_everyone_else() {
-        assert!(beside_a_crowd(FairQueue::default(), 90).0.unwrap() > 3000);
-        assert!(beside_a_crowd(FairQueue::with_credit(CREDIT), 90).0.unwrap() < 400);
-    }
-
-    #[test]
-    fn a_flood_delays_others_by_no_more_than_the_credit() {
-        let (ended, longest_wait) = beside_a_crowd(FairQueue::with_credit(CREDIT), 400);
-        assert!(ended.is_none() && longest_wait <= 50 + 105, "{ended:?}, {longest_wait}");
     }
 
     #[test]

@@ -24,8 +24,6 @@ const STANDBY_DELAY: Duration = Duration::from_millis(20);
 /// A simulated thread that wakes lets a millisecond pass after this many turns, however cheap they
 /// are, so that messages can reach a search while it scans.
 const PAUSED_TURNS: u32 = 3;
-/// A user's credit is so much of each thread's time, which is thus the longest that it can hold others up.
-const CREDIT: Duration = Duration::from_millis(100);
 const SHORT_THREADS: &str = "turns";
 const LONG_THREADS: &str = "long-turns";
 /// After this long without work, a spare thread ends, and any other looks whether it should give up its pages.
@@ -274,11 +272,7 @@ impl Pool {
         Arc::new(Self {
             name,
             cores: threads,
-            state: Mutex::new(State {
-                queue: FairQueue::with_credit(CREDIT * threads as u32),
-                active_threads: threads,
-                ..State::default()
-            }),
+            state: Mutex::new(State { active_threads: threads, ..State::default() }),
             has_free_core: Condvar::new(),
             has_work: Condvar::new(),
             has_excess_work: Condvar::new(),

@@ -29,9 +29,6 @@ const OUTNUMBERED_FACTOR: usize = 8;
 /// No user may have more searches in a sweep than its leader's user has, plus this many. The leader waits for
 /// the whole sweep, so a user with hundreds in flight would otherwise make everyone's scans as slow as their own.
 const MAX_EXTRA_QUERIES_PER_USER: usize = 4;
-/// In a crowd, it is one for every so many searches but those of the busiest user. A burst then rides along, and
-/// needs no passes of its own.
-const OTHERS_PER_EXTRA_QUERY: usize = 2;
 /// A search follows the pass of another that has more than this many times its slices.
 const WIDER: usize = 2;
 
@@ -277,19 +274,11 @@ fn choose_participants(guide: MemberId, chosen: &mut Vec<Waiter>) -> Vec<Waiter>
 
 /// Removes and returns the last searches of each user who has too many more of them than `leading` has.
 fn take_excess<T>(searches: &mut Vec<T>, leading: User, user_of: impl Fn(&T) -> User) -> Vec<T> {
-    let own = searches.iter().filter(|it| user_of(it) == leading).count();
-    if searches.len() <= own + MAX_EXTRA_QUERIES_PER_USER {
+    let allowed = searches.iter().filter(|it| user_of(it) == leading).count() + MAX_EXTRA_QUERIES_PER_USER;
+    if searches.len() <= allowed {
         return Vec::new();
     }
     let mut counts = HashMap::with_capacity(searches.len());
-    let running_counts =
-        searches.iter().map(|it| *counts.entry(user_of(it)).and_modify(|n| *n += 1).or_insert(1));
-    let most: usize = running_counts.max().unwrap_or(0);
-    let allowed = own + MAX_EXTRA_QUERIES_PER_USER.max((searches.len() - most) / OTHERS_PER_EXTRA_QUERY);
-    if most <= allowed {
-        return Vec::new();
-    }
-    counts.clear();
     let is_excess = |it: &mut T| *counts.entry(user_of(it)).and_modify(|n| *n += 1).or_insert(1) > allowed;
     searches.extract_if(.., is_excess).collect()
 }
@@ -328,6 +317,5 @@ mod tests {
         assert_eq!(sweep("gggggggabgc", 'a'), ["gggggabc", "ggg"]);
         assert_eq!(sweep("gggggggabgc", 'g'), ["gggggggabgc", ""]);
         assert_eq!(sweep("ghghghghghghghgh", 'h'), ["ghghghghghghghgh", ""]);
-        assert_eq!(sweep("ggggggggggabcdefhijklm", 'a'), ["gggggggabcdefhijklm", "ggg"]);
     }
 }
