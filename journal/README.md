@@ -56,6 +56,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Weighted cuts](weighted-cuts.md): finer integers for AVX2, a basis for small shards, and reading fewer passages.
 - [Flat deep searches](flat-deep-searches.md): sweeps in parts, the flat part, and the first run with AMX.
 - [Deep searches in convoy](deep-searches-in-convoy.md): what counters showed that profiles had not, and a full shard beside 0.8.0.
+- [Bursts of deep searches](bursts-of-deep-searches.md): thin passes on shared cores, credit that lost, and AMX for whole rows.
 - [Wide slices](wide-slices.md): four blocks in one sweep, when that costs, and how near the dense kernels are to their limits.
 - [Columns by ordinal](columns-by-ordinal.md): a matter pays only for its own values and purges.
 - [Patterns in a matter](patterns-in-a-matter.md): zones, signatures and literals for patterns without a prefix.

@@ -124,7 +124,6 @@ impl SharedScans {
 
     /// The job's plan must have at least one slice. Turns have lately had so many `cores`.
     pub fn join(&mut self, job: Arc<Job>, cores: f32, now: Instant) -> (MemberId, Joined) {
-        self.timetable.note_cores(cores, now);
         let id = MemberId(self.joined);
         self.joined += 1;
         let user = user_of(&job);
@@ -137,6 +136,7 @@ impl SharedScans {
         }
         self.members.insert(id, Member { job, lacks: vec![true; slices], lacking: slices, cursor: 0 });
         *self.members_by_user.entry(user).or_default() += 1;
+        self.timetable.note_cores(Some(cores).filter(|_| !is_dominated(&self.members_by_user)), now);
         let departure = self.timetable.departure(self.members.len(), now);
         if departure <= now || fewest_waiting >= MAX_QUERIES_PER_SWEEP {
             self.held_until = now;
@@ -257,6 +257,11 @@ fn user_in(context: &RequestContext) -> User {
     (context.account.key, context.account.user)
 }
 
+/// Whether one of several users has over a third of the searches. Rarer passes would make the others wait for that one's sake.
+fn is_dominated(searches: &BTreeMap<User, usize>) -> bool {
+    searches.len() > 1 && 3 * searches.values().max().unwrap_or(&0) > searches.values().sum()
+}
+
 fn is_outnumbered(user: User, searches: &BTreeMap<User, usize>) -> bool {
     let most = searches.values().copied().max().unwrap_or(0);
     most > OUTNUMBERED_FACTOR * searches[&user] && 2 * most > searches.values().sum()
@@ -296,6 +301,13 @@ mod tests {
         for counts in [&[100, 1][..], &[60, 70], &[1, 8], &[1, 40, 40], &[300]] {
             assert!(!first_is_outnumbered(counts), "{counts:?}");
         }
+    }
+
+    #[test]
+    fn only_one_of_several_users_can_dominate() {
+        let cases = [&[300][..], &[3, 3, 3], &[50, 1, 2, 1]];
+        let by_user = |counts: &[usize]| (0..).map(|user| (0, user)).zip(counts.iter().copied()).collect();
+        assert_eq!(cases.map(|counts| is_dominated(&by_user(counts))), [false, false, true]);
     }
 
     #[test]

@@ -71,9 +71,12 @@ impl Timetable {
         if now > self.period_began + 2 * PEAK_MEMORY { 0 } else { self.peaks[0].max(self.peaks[1]) }
     }
 
-    /// Without a crowd, the threads mostly take the cores from each other, as they help with a few searches.
-    pub fn note_cores(&mut self, cores: f32, now: Instant) {
-        let part = if self.peak(now) < CROWD / 2 { 1.0 } else { f64::from(cores) / self.threads as f64 };
+    /// `cores` is `None` if a lack of them is to hold nobody. Nor does it without a crowd, since the threads then mostly
+    /// take the cores from each other, as they help with a few searches.
+    pub fn note_cores(&mut self, cores: Option<f32>, now: Instant) {
+        let part = cores
+            .filter(|_| self.peak(now) >= CROWD / 2)
+            .map_or(1.0, |it| f64::from(it) / self.threads as f64);
         self.fetch_share = (FETCH_SHARE * part.powi(SCARCITY_POWER)).max(LEAST_FETCH_SHARE);
     }
 
@@ -127,7 +130,7 @@ mod tests {
     fn a_crowds_passes_are_rarer_when_others_want_the_cores_too() {
         let hold = |(peak, cores)| {
             let (mut timetable, now) = after_a_pass(peak, Duration::ZERO);
-            timetable.note_cores(cores, now);
+            timetable.note_cores(Some(cores), now);
             timetable.note_sweep(16, now, now + 16 * MS);
             (timetable.departure(1, now) - now).as_millis()
         };
