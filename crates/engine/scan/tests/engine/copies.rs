@@ -42,11 +42,16 @@ fn merged(schema: &Schema, write: Write) -> Twin {
     twin
 }
 
-/// Returns how many documents are in sets.
-fn find_sets(twin: &Twin) -> usize {
+fn pay(twin: &Twin) {
     let view = twin.shard.view(twin.shard.applied());
     view.segments().unwrap().iter().for_each(|segment| segment.note_needless_reads(f64::MAX));
-    twin.shard.pin_wanted(|_| true).unwrap();
+}
+
+/// Returns how many documents are in sets.
+fn find_sets(twin: &Twin) -> usize {
+    pay(twin);
+    twin.shard.find_wanted_copies(|_| true).unwrap();
+    let view = twin.shard.view(twin.shard.applied());
     let all = view.segments().unwrap().iter().filter_map(|segment| segment.copy_sets());
     all.map(|it| it.sets.iter().map(|set| set.ordinals.len()).sum::<usize>()).sum()
 }
@@ -214,13 +219,13 @@ async fn searches_pay_for_the_sets_which_then_spare_them_most_reads_while_there_
         engine.vectors_read()
     };
     let pinned_bytes =
-        |has_room| twin.shard.pin_wanted(|_| has_room).map(|_| twin.shard.pinned_bytes()).unwrap();
+        |has_room| twin.shard.find_wanted_copies(|_| has_room).map(|_| twin.shard.pinned_bytes()).unwrap();
     assert_eq!(pinned_bytes(true), 0, "no search has paid");
     let without = reads().await;
     assert_eq!((pinned_bytes(false), reads().await), (0, without));
     // There is room to look for them, but none to keep them.
     let mut has_room = true;
-    twin.shard.pin_wanted(|_| std::mem::take(&mut has_room)).unwrap();
+    twin.shard.find_wanted_copies(|_| std::mem::take(&mut has_room)).unwrap();
     assert_eq!((has_room, reads().await), (false, without));
     let heap_bytes = twin.shard.heap_bytes();
     assert_eq!(heap_bytes + pinned_bytes(true), twin.shard.heap_bytes());
@@ -232,4 +237,45 @@ async fn searches_pay_for_the_sets_which_then_spare_them_most_reads_while_there_
     assert_eq!(refusal.unwrap_err().code, ErrorCode::InvalidRequest);
     twin.shard.unpin();
     assert_eq!((twin.shard.heap_bytes(), reads().await), (heap_bytes, without));
+}
+
+#[test]
+fn documents_that_are_alike_but_no_copies_are_read_a_few_times_at_most() {
+    let schema = Schema { dimensions: Some(40), metric: Metric::Dot, ..Schema::default() };
+    let rng = &mut SeededRng::new(&[0]);
+    // The first signs repeat, which gives many seeds, and the last dimensions keep all documents far apart.
+    let mut vector = |id: u32| {
+        let sign = |place: u32| if place < 7 && id >> place & 1 == 1 { -1.0 } else { 1.0 };
+        (0..40).map(|place| if place < 32 { sign(place) } else { 30.0 * rng.normal() }).collect()
+    };
+    let twin = merged(&schema, Write::new((0..2000).map(|id| document(id, vector(id))).collect()));
+    pay(&twin);
+    let reads = twin.shard.find_wanted_copies(|_| true).unwrap();
+    assert!((4 * 2000 - 100..7 * 2000).contains(&reads), "{reads}");
+    pay(&twin);
+    assert!(!twin.shard.wants_copies(), "it looks only once");
+}
+
+#[test]
+fn the_look_for_copies_stops_once_its_segment_is_merged_away_or_its_shard_closed() {
+    let corpus = corpus(true, false);
+    let (schema, deletion) = (corpus.schema(), |number| Change::Delete(Corpus::id(number)));
+    for closes in [false, true] {
+        let mut twin = merged(&schema, corpus.write(0..DOCUMENTS));
+        twin.write(&Write::new((0..DOCUMENTS / 2).map(deletion).collect()));
+        pay(&twin);
+        // It reserves once before it reads, and then for each set.
+        let mut reservations = 0;
+        let outcome = twin.shard.find_wanted_copies(|_| {
+            reservations += 1;
+            if closes {
+                twin.shard.close();
+            } else {
+                twin.shard.checkpoint().unwrap();
+                while twin.shard.merge_once().unwrap() {}
+            }
+            true
+        });
+        assert_eq!((outcome.unwrap(), reservations, twin.shard.pinned_bytes()), (0, 1, 0), "{closes}");
+    }
 }

@@ -4,6 +4,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tideline_runtime::Memory;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::Replica;
@@ -41,6 +43,8 @@ impl Replicas {
         });
         let mut released_at = Instant::now();
         let (mut large, mut demands) = (Vec::new(), Demands::default());
+        // Looking for copies can take seconds, and nothing here waits for it.
+        let mut looking = JoinSet::new();
         for round in 0.. {
             sleep(INTERVAL).await;
             if round % self.log.cluster_state().rounds_for_each_sweep() == 0 {
@@ -57,6 +61,20 @@ impl Replicas {
                 }
                 if let Some(replica) = demands.end_round(&rounds).and_then(|it| self.replica(it)) {
                     replica.unpin();
+                }
+                looking.try_join_next();
+                let wants_copies =
+                    |it: &Arc<Replica>| it.serving_index().is_some_and(|index| index.wants_copies());
+                let wanting = Vec::from_iter(
+                    large.iter().copied().filter(|&it| self.replica(it).as_ref().is_some_and(wants_copies)),
+                );
+                if looking.is_empty() && !wanting.is_empty() {
+                    let (node, borrowers) = (self.clone(), borrowers.clone());
+                    looking.spawn(async move {
+                        for replica in wanting.into_iter().filter_map(|it| node.replica(it)) {
+                            node.find_copies(replica, &borrowers).await;
+                        }
+                    });
                 }
             }
             memory.set_lent(borrowers.bytes());
@@ -116,6 +134,25 @@ impl Replicas {
         }
     }
 
+    async fn find_copies(&self, replica: Arc<Replica>, borrowers: &Borrowers) {
+        let Some(index) = replica.serving_index() else { return };
+        let memory = self.env.memory.clone();
+        let find = move || {
+            let mut charge = memory.charge(0);
+            let found = index.find_wanted_copies(|bytes| {
+                is_spare(&memory, bytes).then(|| charge.resize(charge.bytes() + bytes)).is_some()
+            });
+            (found, charge)
+        };
+        let (found, charge) = self.env.blocking(find).await;
+        borrowers.add(&replica);
+        replica.update_memory();
+        drop(charge);
+        if let Err(error) = found {
+            self.recover_from(&replica, "scrub", error).await;
+        }
+    }
+
     async fn pin_wanted(&self, replica: Arc<Replica>, borrowers: &Borrowers) -> Option<Round> {
         let index = replica.serving_index()?;
         // Searches may have read columns since the last time.
@@ -124,7 +161,7 @@ impl Replicas {
         let pin = move || {
             let (mut charge, mut refused_bytes) = (memory.charge(0), None);
             let wanted = index.pin_wanted(|bytes| {
-                let fits = memory.used_bytes() + bytes <= memory.limit_bytes() / 20 * PINNED_TWENTIETHS;
+                let fits = is_spare(&memory, bytes);
                 charge.resize(charge.bytes() + if fits { bytes } else { 0 });
                 refused_bytes = (!fits).then_some(bytes);
                 fits
@@ -154,6 +191,10 @@ impl Replicas {
             }
         }
     }
+}
+
+fn is_spare(memory: &Memory, bytes: u64) -> bool {
+    memory.used_bytes() + bytes <= memory.limit_bytes() / 20 * PINNED_TWENTIETHS
 }
 
 impl Replica {

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 
 use tideline_kernels::Isa;
-use tideline_model::Result;
+use tideline_model::{Error, ErrorCode, Result};
 use tideline_postings::DocSet;
 use tideline_vectors::{BLOCK_ROWS, CodesAlong};
 use twox_hash::XxHash3_64;
@@ -34,6 +34,13 @@ const TIGHT_DISTANCE: f64 = 0.06;
 /// What a radius gains for rounding: shares of the distance, whose components were rounded to `f32`, and of the centre's length.
 const DISTANCE_ROUNDING: f64 = 1.0 / (1 << 20) as f64;
 const LENGTH_ROUNDING: f64 = 1.0 / (1 << 28) as f64;
+/// No further group is tried once the work comes to reading each vector so often. Documents that are alike but no copies
+/// would otherwise be read for every seed. One group reads a vector three times at most.
+const MOST_PASSES: usize = 4;
+/// Comparing so many sketches costs about as much as one read.
+const SKETCHES_PER_READ: usize = 256;
+/// After so many reads it asks whether the sets are still wanted.
+const READS_PER_CHECK: usize = 256;
 const SKETCH_BITS: usize = u64::BITS as usize;
 
 #[derive(Clone, Copy)]
@@ -52,21 +59,29 @@ struct Finder<'a> {
     floats: Vec<f32>,
     reserve: &'a mut dyn FnMut(u64) -> bool,
     lacked_room: bool,
+    is_wanted: &'a dyn Fn() -> bool,
+    /// How many vectors it has read, and by when it next asks `is_wanted`.
+    reads: usize,
+    next_check: usize,
     /// Whether each document is in a set.
     is_taken: Vec<bool>,
     found: CopySets,
 }
 
 /// `None` if there is no room to look, or for any set. Without room for all sets, it has some.
-pub fn copy_sets(segment: &Segment, reserve: &mut dyn FnMut(u64) -> bool) -> Result<Option<CopySets>> {
+/// It also returns how many vectors it has read.
+pub fn copy_sets(
+    segment: &Segment,
+    reserve: &mut dyn FnMut(u64) -> bool,
+    is_wanted: &dyn Fn() -> bool,
+) -> Result<(Option<CopySets>, usize)> {
+    let vectors = segment.row_map()?.rows() as usize;
     let (documents, dimensions) =
         (segment.rows.documents() as usize, segment.rows.dimensions.unwrap_or(0) as usize);
-    let sample_bytes = CENTRE_SAMPLE
-        * MOST_PASSAGES.min(segment.row_map()?.rows() as usize / documents + 1)
-        * dimensions
-        * size_of::<f32>();
+    let sample_bytes =
+        CENTRE_SAMPLE * MOST_PASSAGES.min(vectors / documents + 1) * dimensions * size_of::<f32>();
     if dimensions == 0 || !reserve((2 * documents * size_of::<Print>() + sample_bytes) as u64) {
-        return Ok(None);
+        return Ok((None, 0));
     }
     let mut finder = Finder {
         isa: Isa::best(),
@@ -76,6 +91,9 @@ pub fn copy_sets(segment: &Segment, reserve: &mut dyn FnMut(u64) -> bool) -> Res
         floats: Vec::new(),
         reserve,
         lacked_room: false,
+        is_wanted,
+        reads: 0,
+        next_check: 0,
         is_taken: vec![false; documents],
         found: CopySets::default(),
     };
@@ -85,10 +103,16 @@ pub fn copy_sets(segment: &Segment, reserve: &mut dyn FnMut(u64) -> bool) -> Res
         finder.take_exact(&run, |ordinal| upserts.id(ordinal))?;
     }
     prints.retain(|it| !finder.is_taken[it.ordinal as usize]);
-    for seed in largest_runs(&mut prints, finder.least_seed(), |it| it.sketch >> 32) {
-        finder.take_near(&seed, &prints)?;
+    let seeds = largest_runs(&mut prints, finder.least_seed(), |it| it.sketch >> 32);
+    for (tried, seed) in seeds.iter().enumerate() {
+        if finder.reads + tried * prints.len() / SKETCHES_PER_READ >= MOST_PASSES * vectors {
+            break;
+        }
+        finder.check_wanted()?;
+        finder.take_near(seed, &prints)?;
     }
-    Ok((!finder.lacked_room || !finder.found.sets.is_empty()).then(|| finder.finish()))
+    let reads = finder.reads;
+    Ok(((!finder.lacked_room || !finder.found.sets.is_empty()).then(|| finder.finish()), reads))
 }
 
 /// The most frequent keys that at least so many prints have, each as those prints in ascending order.
@@ -106,7 +130,19 @@ fn spaced<T>(items: &[T], count: usize) -> impl Iterator<Item = &T> {
 
 impl Finder<'_> {
     fn read(&mut self, ordinal: u32) -> Result<&[f32]> {
-        self.reader.read_floats(ordinal, &mut self.floats).map(|()| &self.floats[..])
+        if self.reads >= self.next_check {
+            self.check_wanted()?;
+        }
+        self.reader.read_floats(ordinal, &mut self.floats)?;
+        self.reads += self.floats.len() / self.dimensions;
+        Ok(&self.floats)
+    }
+
+    fn check_wanted(&mut self) -> Result<()> {
+        self.next_check = self.reads + READS_PER_CHECK;
+        (self.is_wanted)()
+            .then_some(())
+            .ok_or_else(|| Error::new(ErrorCode::Incomplete, "the segment has gone"))
     }
 
     fn least_seed(&self) -> usize {
@@ -146,7 +182,8 @@ impl Finder<'_> {
     fn take_exact<'i>(&mut self, run: &[Print], id_of: impl Fn(u32) -> &'i str) -> Result<()> {
         let (centre, mut ordinals) = (self.read(run[0].ordinal)?.to_vec(), Vec::new());
         for &Print { ordinal, .. } in run {
-            if self.reader.bytes(ordinal)? == bytemuck::cast_slice::<_, u8>(&centre) {
+            if bytemuck::cast_slice::<_, u32>(self.read(ordinal)?) == bytemuck::cast_slice::<_, u32>(&centre)
+            {
                 ordinals.push(ordinal);
             }
         }

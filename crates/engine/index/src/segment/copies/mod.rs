@@ -127,17 +127,25 @@ impl CopySet {
 }
 
 impl Segment {
-    /// Finds the sets if searches have paid for that, as far as `reserve` grants their memory.
-    pub fn find_wanted_copies(&self, reserve: &mut dyn FnMut(u64) -> bool) -> Result<()> {
+    /// Whether searches have paid for looking for the sets.
+    pub fn wants_copies(&self) -> bool {
         let (resident, rows) = (&self.resident, self.rows.documents() as usize);
         let is_paid = f64::from_bits(resident.needless_reads.load(Relaxed)) * ROWS_PER_READ >= rows as f64;
-        if is_paid && rows >= LEAST_COPIES && resident.copies.peek().is_none() {
-            resident.needless_reads.store(0, Relaxed);
-            if let Some(found) = find::copy_sets(self, reserve)? {
-                resident.copies.get_or_load(|| Ok(found))?;
-            }
+        is_paid && rows >= LEAST_COPIES && resident.copies.peek().is_none() && !self.removals.is_history()
+    }
+
+    /// Returns how many vectors it has read. It fails soon after `is_wanted` has turned false.
+    pub fn find_copies(
+        &self,
+        reserve: &mut dyn FnMut(u64) -> bool,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<usize> {
+        self.resident.needless_reads.store(0, Relaxed);
+        let (found, reads) = find::copy_sets(self, reserve, is_wanted)?;
+        if let Some(found) = found {
+            self.resident.copies.get_or_load(|| Ok(found))?;
         }
-        Ok(())
+        Ok(reads)
     }
 
     pub fn copy_set_bytes(&self) -> usize {
