@@ -1,6 +1,7 @@
 """Archives around an upgrade, a way back and a restore, and the holds that they keep."""
 
 import itertools
+import json
 import resource
 import secrets
 import shutil
@@ -212,6 +213,59 @@ def test_a_missing_mount_gets_no_plain_archive(previous, tmp_path, past, locatio
             assert "Is it mounted?" in cluster.refuse(*words, "--archive", location)
         assert not [it for it in Path("mount").rglob("*") if it.is_file()]
         cluster.run(*attempts[0], "--archive", location, "--new-archive")
+
+
+@pytest.mark.parametrize("stray", ["NOT_MOUNTED", "cold/.keep", "daily/README", "logs/backup.log"])
+def test_a_stray_file_hides_no_missing_mount(own_cluster, stray):
+    cluster, case = own_cluster, Case(own_cluster, shards=1)
+    case.write("a", "secret")
+    cluster.run("backup", "--archive", "mount/daily", "--recipient", PUBLIC_KEY)
+    Path("mount").rename("unmounted")
+    stray = Path("mount", stray)
+    stray.parent.mkdir(parents=True)
+    stray.touch()
+    for words in [["collection", "close", case.name], ["backup"]] * 2:
+        assert "Is it mounted?" in cluster.refuse(*words, "--archive", "mount/cold")
+    assert [it for it in Path("mount").rglob("*") if it.is_file()] == [stray]
+    Path("unmounted/daily").replace("mount/kept")
+    cluster.run("collection", "close", case.name, "--archive", "mount/cold")
+
+
+@pytest.mark.parametrize("restorer", ["0.9.0", "this release"])
+def test_what_0_9_backs_up_after_the_upgrade_is_disclosed_after_a_restore(previous, tmp_path, restorer):
+    def write(case, id):
+        case.ok("POST", "/write", {"upsert": [{"id": id, "text": "x", "attributes": {"matter": "m1"}}]})
+
+    def save_receipt(case, name):
+        def receipt():
+            return case.ok("POST", "/search", {"scope": "m1"})["receipt"]
+
+        eventually("the chains", lambda: "scope_root" in receipt())
+        Path(name).write_text(json.dumps(receipt()))
+
+    with Cluster(tmp_path / "first", 1, previous) as cluster:
+        case = Case(cluster, shards=1, cluster_by="matter", attributes={"matter": "keyword"})
+        write(case, "old")
+        save_receipt(case, "before")
+        install(cluster, PROGRAM, 0)
+        wait_for_version_8(cluster)
+        write(case, "new")
+        save_receipt(case, "after")
+        for _ in range(2):
+            must(cluster, previous, "backup", "--archive", "archive")
+        Path("signers").write_text(cluster.http.get(f"{cluster.urls[0]}/v1/signers").text)
+        for receipt in "before", "after":
+            cluster.run("verify", receipt, "--archive", "archive", "--signers", "signers")
+    program = previous if restorer == "0.9.0" else PROGRAM
+    with Cluster(tmp_path / "back", 1, program) as cluster:
+        must(cluster, program, "restore", "--archive", "archive")
+        case = Case(cluster, case.name)
+        install(cluster, PROGRAM, 0)
+        wait_for_version_8(cluster)
+        write(case, "last")
+        save_receipt(case, "last")
+        for receipt in ["before", "last"] + ["after"] * (program == PROGRAM):
+            cluster.run("disclose", receipt, "-o", f"package-{receipt}", "--accept")
 
 
 @KNOWN_ISSUE

@@ -29,6 +29,18 @@ STORIES = [
     ("A purge close", None),
     ("close open purge B", "A"),
     ("A move purge B", None),
+    ("A link B purge B", None),
+    ("A copy B purge A", "B"),
+    ("A copy B purge B", "A"),
+    ("A copy purge B", "A"),
+    ("A copy B purge A B", None),
+    ("A copy B unplug purge B", "A"),
+    ("A copy restore-B purge A", "B"),
+    ("A copy restore-B purge B", "A"),
+    ("A B restore purge A", "B"),
+    ("A B restore restore purge A", "B"),
+    ("A B restore purge A B", None),
+    ("A B purge A B restore", None),
 ]
 
 
@@ -39,9 +51,15 @@ def play(cluster, case, steps):
         elif step == "purge":
             case.write("secret")
             case.purge("secret")
-        elif step == "restore":
+        elif step in ["restore", "restore-B"]:
             case.ok("DELETE", "")
-            cluster.run("restore", case.name, "--archive=A")
+            cluster.run("restore", case.name, "--archive", "A" if step == "restore" else "B")
+        elif step == "copy":
+            shutil.copytree("A", "B")
+        elif step == "link":
+            Path("B").symlink_to("A")
+        elif step == "unplug":
+            shutil.move("A", "in a safe")
         elif step == "move":
             shutil.move("A", "B")
         elif step == "upgrade":
@@ -59,6 +77,14 @@ def test_a_drop_waits_for_each_archive(cluster, steps, lacking):
     assert answer.status_code == (409 if lacking else 200), answer.text
     named = [it for it in "AB" if str(Path(it).absolute()) in answer.text]
     assert named == [lacking] * bool(lacking)
+
+
+@KNOWN_ISSUE
+def test_a_drop_waits_for_an_archive_that_was_unplugged_before_its_copy_was_used(cluster):
+    case = Case(cluster, shards=1)
+    case.write("kept", "secret")
+    play(cluster, case, "A copy unplug purge B")
+    promise(not case.send("DELETE", "").is_success)
 
 
 @pytest.mark.parametrize(

@@ -76,6 +76,28 @@ def test_patches_that_race_for_the_last_room_in_a_list_lose_no_keyword(cluster, 
 
 
 @KNOWN_ISSUE
+def test_a_small_patch_loses_no_keyword_to_one_that_fills_its_list_meanwhile(cluster):
+    case = Case(cluster, attributes={"tags": "keywords"})
+    cases = cluster.client().collection(case.name)
+
+    def tag(id, filling):
+        """The numbers of the acknowledged patches, none of which can have had room after the filling."""
+        numbers = [0]
+        while not filling.done():
+            answer = case.send("POST", "/write", {"patch": [{"id": id, "add": {"tags": ["privileged"]}}]})
+            numbers += [answer.json()["snapshot"]] if answer.is_success else []
+        return numbers
+
+    with ThreadPoolExecutor(17) as pool:
+        for id in map(str, range(20)):
+            cases.write([{"id": id}])
+            filling = pool.submit(case.ok, "POST", "/write", {"patch": [{"id": id, "set": {"tags": FULL}}]})
+            taggers = [pool.submit(tag, id, filling) for _ in range(16)]
+            is_tagged_later = max(max(it.result()) for it in taggers) > filling.result()["snapshot"]
+            promise(not is_tagged_later or "privileged" in cases.document(id).attributes["tags"])
+
+
+@KNOWN_ISSUE
 @pytest.mark.parametrize("token_rule", [1, 2])
 def test_a_collection_of_an_earlier_token_rule_finds_a_word_with_a_soft_hyphen(cluster, token_rule):
     stored, typed = SPELLINGS["soft hyphen"]

@@ -303,6 +303,23 @@ def test_a_matter_that_is_made_later_stops_only_its_own_patterns_until_it_arrive
         eventually("the late matter", lambda: is_alike("m-*") and is_alike("*"))
 
 
+@pytest.mark.parametrize("hidden", ["n-other", "m-acme-secret"])
+def test_a_confined_keys_pattern_at_a_second_site_depends_only_on_its_own_matters(sites, hidden):  # noqa: F811
+    def ask(*names):
+        key = sites.second.new_key(names[-1], role="read", collections=names)
+        url, headers = f"{sites.second.urls[0]}/v1/search", {"Authorization": f"Bearer {key}"}
+        return sites.second.http.post(url, json=ALL, headers=headers).json()
+
+    for name in "m-acme", hidden:
+        sites.first.client().create_collection(name).write([{"id": "a", "text": "bid"}])
+    sites.first.run("backup", "--archive", "archive")
+    with sites.following("m-acme"):
+        eventually("the follower", lambda: "hits" in search(sites.second, ALL | {"collections": ["m-acme"]}))
+        assert ask("m-acme").get("count") == ask("m-acme", "n-other").get("count") == 1
+        for absent in "m-acme-secret", "m-never":
+            assert "has not arrived" in ask("m-acme", absent)["error"]["message"]
+
+
 def test_a_search_that_a_drop_overtakes_names_it(own_cluster):
     client, is_over = own_cluster.client(), threading.Event()
     client.create_collection("m-acme").write([{"id": "a", "text": "bid"}])

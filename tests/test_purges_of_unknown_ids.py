@@ -23,7 +23,8 @@ def dropped(cluster, tmp_path):
         case.drop_and_restore()
         case.purge("a")
         case.backup()
-        case.ok("DELETE", "")
+        # The repeat has not reached `fresh`.
+        case.ok("DELETE", "?keep_purged_in_archives=true")
         yield case
 
 

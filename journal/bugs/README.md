@@ -686,6 +686,10 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A node that was down was removed with its quarantined files](archives-and-purges/bug-silent-node-is-removed-with-its-quarantine.md)
 - [A drop passed although an archive still had purged text](archives-and-purges/bug-drop-passes-an-archive-with-purged-text.md)
 - [A scope without its hash chains was not mended while it was written to](archives-and-purges/bug-busy-scope-is-never-mended.md)
+- [A stray file hid a missing mount](archives-and-purges/bug-stray-file-hides-a-missing-mount.md)
+- [The last release restored hash chains that it could not explain](archives-and-purges/bug-old-timer-breaks-scope-chains.md)
+- [A second site's refusal told of a hidden matter](archives-and-purges/bug-pattern-tells-of-a-hidden-matter.md)
+- [A drop passed although a copied or forgotten archive had purged text](archives-and-purges/bug-drop-misses-a-copied-archive.md)
 
 ## Access and connections
 

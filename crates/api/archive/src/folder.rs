@@ -25,15 +25,29 @@ pub fn create(folder: &Path) -> io::Result<Option<PathBuf>> {
     missing.last().map(|it| it.canonicalize()).transpose()
 }
 
-/// Of this folder and those around it, the highest that has no file at any depth. Nothing is mounted on it or beneath it.
-pub fn bare_around(real: &Path) -> Option<&Path> {
-    real.ancestors().take_while(|it| is_bare(it)).last()
+/// Of this folder and those around it, the highest that has at most `most_strays` files at any depth, no node's data, and no
+/// file whose name begins with one of the `records`. Nothing is mounted on it or beneath it.
+pub fn bare_around<'a>(real: &'a Path, most_strays: usize, records: &[&str]) -> Option<&'a Path> {
+    real.ancestors().take_while(|it| is_bare(it, &mut { most_strays }, records)).last()
 }
 
-fn is_bare(folder: &Path) -> bool {
+fn is_bare(folder: &Path, room: &mut usize, records: &[&str]) -> bool {
     let device = |path: &Path| path.symlink_metadata().ok().filter(|it| it.is_dir()).map(|it| it.dev());
+    let mut is_stray = |entry: fs::DirEntry| {
+        let (path, name) = (entry.path(), entry.file_name());
+        if path.is_dir() {
+            return is_bare(&path, room, records);
+        }
+        let is_of_archive = records.iter().any(|it| name.to_string_lossy().starts_with(it));
+        !is_of_archive && room.checked_sub(1).inspect(|&left| *room = left).is_some()
+    };
     folder.parent().is_some_and(|parent| device(parent) == device(folder))
-        && fs::read_dir(folder).is_ok_and(|mut all| all.all(|it| it.is_ok_and(|it| is_bare(&it.path()))))
+        && !is_data_folder(folder)
+        && fs::read_dir(folder).is_ok_and(|mut all| all.all(|it| it.is_ok_and(&mut is_stray)))
+}
+
+fn is_data_folder(folder: &Path) -> bool {
+    folder.join("identity").is_file() && folder.join("followed").is_file()
 }
 
 /// The data folder of a node on this machine in which the path lies, or would once it is made.
@@ -51,8 +65,7 @@ pub fn data_folder_around(path: &Path) -> io::Result<Option<PathBuf>> {
             real = real.ancestors().nth(2).unwrap_or(&real).to_owned();
         }
     }
-    let is_data = |it: &&Path| it.join("identity").is_file() && it.join("followed").is_file();
-    Ok(real.ancestors().find(is_data).map(Path::to_owned))
+    Ok(real.ancestors().find(|it| is_data_folder(it)).map(Path::to_owned))
 }
 
 #[derive(Debug)]

@@ -81,7 +81,16 @@ pub async fn note_copy(
     {
         return Ok(());
     }
-    let copy = Some(CopyNote { history: plan.history.clone(), id, erased_through, stage });
+    let mut moved_from = None;
+    // Once both are known, the other may only be unplugged.
+    if copies.iter().all(|it| it.0 != id) {
+        for (id, location) in plan.copies_elsewhere.iter().filter(|it| Some(&it.0) == id.as_ref()) {
+            if archive.is_at(location) || has_left(id, location).await {
+                moved_from = Some(location.clone());
+            }
+        }
+    }
+    let copy = Some(CopyNote { history: plan.history.clone(), id, erased_through, stage, moved_from });
     ask_with_retries(
         nodes,
         collection,
@@ -90,6 +99,14 @@ pub async fn note_copy(
     )
     .await?;
     Ok(())
+}
+
+/// Whether this machine can see that the archive is no longer in that folder. A bucket's objects can only be copied.
+async fn has_left(id: &str, location: &str) -> bool {
+    let folder = std::path::Path::new(location);
+    let has_another =
+        async || anyhow::Ok(Archive::open(location)?.root().await?.is_none_or(|it| it.id != id));
+    folder.is_absolute() && (folder.try_exists().is_ok_and(|it| !it) || has_another().await.unwrap_or(false))
 }
 
 /// Sends a request that is not about one collection, until it is answered.

@@ -2,7 +2,7 @@
 //!
 //! A path says nothing of what is behind it: without its mount it is an empty folder on the machine's own disk. So the
 //! cluster's log remembers the ids that each location has had, and any other archive there is refused until it is called new.
-//! A mount point without its mount is a folder without any file. One of those is refused too if an archive has been beneath it.
+//! A mount point without its mount is a folder with a few stray files at most. One of those is refused too if an archive has been beneath it.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -15,6 +15,7 @@ use tideline_model::Digest;
 
 use crate::encryption::Recipients;
 use crate::folder;
+use crate::manifest::MANIFEST;
 use crate::record::{Expected, Root, VERSION, require_version};
 use crate::series::{Newest, Overtaken};
 use crate::store::{Archive, ROOT};
@@ -22,6 +23,8 @@ use crate::store::{Archive, ROOT};
 pub(crate) const ARCHIVE: &str = ".archive";
 /// How many rivals may change the root during one command.
 const MOST_TRIES: usize = 8;
+/// A folder with more files, such as markers and the logs of jobs that missed their mount, is taken to be in use.
+const MOST_STRAYS: usize = 256;
 
 /// Asks what the cluster knows of a location. The reply is a [`KnownArchives`].
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -30,7 +33,7 @@ pub struct ArchiveRequest {
     pub location: String,
     /// Its path without links, if that is another.
     pub real: Option<String>,
-    /// The highest folder around it that has no file, and so may be a mount point without its mount.
+    /// The highest folder around it that has only stray files, and so may be a mount point without its mount.
     pub bare_folder: Option<String>,
     /// Whether the command takes a backup from there, for the log to remember.
     pub is_read: bool,
@@ -144,7 +147,10 @@ impl Archive {
         let (location, spell) = (self.address()?, |it: &Path| it.display().to_string());
         let real = self.folder_of(ROOT).and_then(|it| it.canonicalize().ok());
         Ok(ArchiveRequest {
-            bare_folder: real.as_deref().and_then(folder::bare_around).map(spell),
+            bare_folder: real
+                .as_deref()
+                .and_then(|it| folder::bare_around(it, MOST_STRAYS, &[ARCHIVE, MANIFEST]))
+                .map(spell),
             real: real.as_deref().map(spell).filter(|it| *it != location),
             location,
             ..ArchiveRequest::default()
@@ -199,9 +205,11 @@ impl Archive {
             self.location,
             if found.is_some() { "holds another archive than any" } else { "lacks the archive" }
         );
-        // A folder that this command has made was no mount point.
-        let was_there = |bare: &&String| self.made.as_deref() != Some(Path::new(bare));
-        if let Some(bare) = question.bare_folder.as_ref().filter(was_there).filter(|_| known.may_be_used) {
+        // Mere doubt stops only a folder without any file. One that this command has made was no mount point.
+        let real = Path::new(question.real.as_ref().unwrap_or(&question.location));
+        let is_in_doubt = known.may_be_used && question.bare_folder.is_some();
+        let empty = is_in_doubt.then(|| folder::bare_around(real, 0, &[])).flatten();
+        if let Some(bare) = empty.filter(|&it| self.made.as_deref() != Some(it)).map(Path::display) {
             bail!(
                 "{bare} is empty, as it would be without its mount, and nothing has recorded where this cluster's backups \
                  went before its upgrade. Is it mounted? If this is to be a new archive, give --new-archive once"

@@ -49,6 +49,8 @@ pub struct CopyNote {
     /// It has nothing that a purge up to this write erases.
     pub erased_through: Snapshot,
     pub stage: CopyStage,
+    /// One of [`Plan::copies_elsewhere`] that is this very archive, and no copy of it.
+    pub moved_from: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,6 +124,9 @@ pub struct Plan {
     /// It needs cluster version 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copies: Option<Vec<(Option<String>, bool)>>,
+    /// The ids and locations of the other archives that have it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub copies_elsewhere: Vec<(String, String)>,
 }
 
 /// [`Plan::intake`], decoded.

@@ -225,6 +225,9 @@ impl ClusterState {
             }
             _ => {}
         }
+        if !is_first_sites && !collection.life.archived.is_empty() {
+            namesakes.archived.insert(created, collection.life.archived.clone());
+        }
         namesakes.first_created = namesakes.first_created.min(created);
         namesakes.recent.retain(|(dropped, _)| is_recent(dropped));
         let dropped = Ancestor { id: collection.id, through: at, keys_end_at_tick: ticks + TICKS_KEPT };

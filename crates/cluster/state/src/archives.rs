@@ -52,8 +52,8 @@ impl ArchivedCopy {
     /// Beyond so many, the earliest two become one that no backup can bring up to date.
     pub(crate) const MOST: usize = 16;
 
-    /// A moved archive keeps its id.
+    /// A copy of an archive has its id too, so that alone says nothing.
     pub fn is_same_as(&self, newer: &Self) -> bool {
-        if self.id.is_some() { self.id == newer.id } else { self.location == newer.location }
+        self.location == newer.location && (self.id.is_none() || self.id == newer.id)
     }
 }

@@ -237,4 +237,7 @@ pub(crate) struct Namesakes {
     /// From version 8 on, this takes the place of that.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) restores: BTreeMap<Snapshot, crate::DroppedRestore>,
+    /// The archives that had each, by the snapshot of its creation. A restore takes them over.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) archived: BTreeMap<Snapshot, Arc<Vec<crate::ArchivedCopy>>>,
 }

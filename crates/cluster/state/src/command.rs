@@ -251,8 +251,8 @@ pub enum Command {
     ScopeChains(CollectionId, ScopeCommand),
     /// Records that a location has this archive. This needs version 8.
     NoteArchive(crate::KnownArchive),
-    /// Records that an archive has some of this collection. This needs version 8.
-    NoteCopy(CollectionId, crate::ArchivedCopy, crate::CopyStage),
+    /// Records that an archive has some of this collection, and any location that it was moved from. This needs version 8.
+    NoteCopy(CollectionId, crate::ArchivedCopy, crate::CopyStage, Option<String>),
     /// Records that a node has sealed the collection at this write.
     NoteSeal(CollectionId, ChainLink),
     /// Lets a node delete its replica's files, which have no write after `through`, to be rid of purged documents.

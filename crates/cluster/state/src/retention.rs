@@ -189,7 +189,10 @@ impl ClusterState {
         self.note_change_of_names(at);
         self.skip_past(at, origin.through);
         self.trace_lineage(CollectionId(at.0), at, origin, sealed_by);
+        let archived =
+            self.namesakes.get(&spec.name).and_then(|it| it.archived.get(&origin.created)).cloned();
         let collection = self.collection_mut(CollectionId(at.0));
+        collection.life.archived = archived.unwrap_or_default();
         collection.replace_holds(at, &origin.holds_with_scopes());
         collection.origin = Some(Arc::new(origin.clone()));
         collection.is_restoring = true;

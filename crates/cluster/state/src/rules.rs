@@ -103,7 +103,9 @@ impl ClusterState {
                 archive.note_in(Arc::make_mut(&mut self.archives));
                 Ok(at)
             }
-            Command::NoteCopy(collection, copy, stage) => self.note_copy(at, *collection, copy, *stage),
+            Command::NoteCopy(collection, copy, stage, moved_from) => {
+                self.note_copy(at, *collection, copy, *stage, moved_from.as_ref())
+            }
             Command::NoteSeal(collection, link) => self.note_seal(at, *collection, *link),
             Command::SkipPast(position) => Ok(self.pass_over(at, *position)),
             Command::Restore(restore) => self.restore(at, restore),

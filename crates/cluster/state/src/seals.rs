@@ -147,11 +147,16 @@ impl ClusterState {
         id: CollectionId,
         copy: &ArchivedCopy,
         stage: CopyStage,
+        moved_from: Option<&String>,
     ) -> Outcome {
         self.collection_by_id(id)?;
         let all = Arc::make_mut(&mut self.collection_mut(id).life.archived);
-        let unnamed = || all.iter().position(|it| it.location.is_empty() && stage != CopyStage::New);
-        let known = all.iter().position(|it| it.is_same_as(copy)).or_else(unnamed).map(|it| all.remove(it));
+        let moved = || all.iter().position(|it| it.id == copy.id && Some(&it.location) == moved_from);
+        let may_be_unnamed =
+            stage != CopyStage::New && all.iter().all(|it| it.id.is_none() || it.id != copy.id);
+        let unnamed = || all.iter().position(|it| it.location.is_empty() && may_be_unnamed);
+        let known = all.iter().position(|it| it.is_same_as(copy)).or_else(moved).or_else(unnamed);
+        let known = known.map(|it| all.remove(it));
         let erased_through = match known {
             Some(known) if stage == CopyStage::Whole => known.erased_through.max(copy.erased_through),
             Some(known) => known.erased_through,

@@ -134,8 +134,10 @@ impl Archiving {
         {
             self.note_copy(collection.id, location, copy).await?;
         }
-        let here = collection.life.archived.iter().filter(|it| it.location == shortened(location));
-        let copies = here.map(|it| (it.id.clone(), it.erased_through < collection.last_purge())).collect();
+        let (here, elsewhere): (Vec<_>, Vec<_>) =
+            collection.life.archived.iter().partition(|it| it.location == shortened(location));
+        let copies =
+            here.iter().map(|it| (it.id.clone(), it.erased_through < collection.last_purge())).collect();
         let is_served = collection.life.follows.is_some() && collection.has_whole_history();
         let served = ChainLink { number: collection.last_write, chain: collection.chain };
         let intake = [if is_served { served } else { ChainLink::default() }, collection.reached()];
@@ -146,6 +148,10 @@ impl Archiving {
             shards: collection.shard_count(),
             last_write: collection.last_write,
             copies: (cluster_state.version() >= Version::V8).then_some(copies),
+            copies_elsewhere: elsewhere
+                .iter()
+                .filter_map(|it| Some((it.id.clone()?, it.location.clone())))
+                .collect(),
             last_purge: collection.last_purge(),
             undone_purge: cluster_state.undone_purge(collection),
             given_up: cluster_state.given_up_for(collection).collect(),
@@ -164,7 +170,8 @@ impl Archiving {
             wire::CopyStage::Whole => CopyStage::Whole,
         };
         let copy = ArchivedCopy { id, location, erased_through: note.erased_through };
-        self.node.log.commit(Command::NoteCopy(collection, copy, stage)).await?.map(drop).map_err(Error::from)
+        let command = Command::NoteCopy(collection, copy, stage, note.moved_from.as_deref().map(shortened));
+        self.node.log.commit(command).await?.map(drop).map_err(Error::from)
     }
 
     /// The memory for the files that this node holds while it does a command's work.

@@ -73,7 +73,13 @@ pub(super) fn seal_in<'a>(
 pub(super) mod from_version_7 {
     use super::{HeaderMap, Seal};
 
-    pub fn readable(seal: Seal) -> Seal {
+    /// In the chains it skips such a field, and would restore chains whose salts it can't derive. So those are given up, and
+    /// whichever release restores them makes them anew from the history, by its own rule.
+    pub fn readable(mut seal: Seal) -> Seal {
+        let chains = seal.decode_scope_chains().expect("this node has encoded them");
+        if let Some(chains) = chains.filter(|it| it.keys.own_salts_from.is_some()) {
+            seal = seal.with_scope_chains(Some(&chains.given_up()));
+        }
         Seal { added_at: Default::default(), names_changed_at: None, neighbours: Vec::new(), ..seal }
     }
 

@@ -62,13 +62,18 @@ fn awaited(cluster: &Cluster) -> [bool; 2] {
 }
 
 /// The program that is forced supports versions up to `newest`.
-async fn forced_at_version_5(newest: Version) -> Cluster {
+async fn just_forced_at_version_5(newest: Version) -> Cluster {
     let mut cluster = Cluster::new(3, 0);
     cluster.versions = VersionRange { oldest: Version::V4, newest: Version::V5 };
     cluster.start_all(1..=3);
     cluster.wait_ready().await;
     cluster.versions.newest = newest;
     force(&mut cluster).await;
+    cluster
+}
+
+async fn forced_at_version_5(newest: Version) -> Cluster {
+    let mut cluster = just_forced_at_version_5(newest).await;
     // Real nodes register at once, and serve nothing before that.
     cluster.log(2).commit(Command::Tick(1)).await.unwrap().unwrap();
     cluster.log(2).read_index().await.unwrap();
@@ -83,6 +88,13 @@ async fn raise_to_version_6(cluster: &Cluster) {
     }
     cluster.log(1).require_version(Version::V6, "this program").await.unwrap();
     tokio::time::sleep(crate::A_WHILE).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_force_back_to_a_log_from_before_version_6_awaits_confirmation_before_any_command() {
+    let cluster = just_forced_at_version_5(Version::V6).await;
+    assert_eq!(awaited(&cluster), [true; 2], "a known issue: see README.md");
 }
 
 #[tokio::test(start_paused = true)]

@@ -496,6 +496,5 @@ fn a_snapshot_that_a_restore_lost_before_version_4_stays_lost_in_another_cluster
     let resealed = Origin { vague_through: None, ..story.state.origin_for(story.cases()) };
     assert!(resealed.lost.is_empty() && resealed.through > lost);
     other.log(&beginning(&other, resealed)).unwrap();
-    let is_refused = other.state.snapshot_for(other.cases(), Some(lost)).is_err();
-    assert!(is_refused || other.cases().vague_through() >= Some(lost), "a known issue: see README.md");
+    assert!(other.state.snapshot_for(other.cases(), Some(lost)).is_err(), "a known issue: see README.md");
 }

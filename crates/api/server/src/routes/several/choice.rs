@@ -42,9 +42,9 @@ impl Choice {
             if let Wanted::Beginning(beginning) = wanted {
                 floor.raise_for_pattern(caller, cluster_state, beginning, &found);
                 floor.admit(snapshot)?;
-                if cluster_state.awaits_collection(beginning, &found) {
+                if may_lack_one(caller, cluster_state, beginning, &found) {
                     let message = format!(
-                        "the first site has a collection that fits {beginning}* and has not arrived here; wait for it, or name the others"
+                        "a collection that fits {beginning}* has not arrived here from the first site; wait for it, or name the others"
                     );
                     return Err(Error::new(ErrorCode::ShardRejoining, message));
                 }
@@ -94,6 +94,23 @@ fn fitting<'a>(
             cluster_state.any_collection(name).map(|it| vec![it])
         }
     }
+}
+
+/// Whether a second site may lack a collection that the pattern stands for at the first. The seals' pointers also lead to
+/// collections that a caller with a list of names must not learn of, so for that caller only the list counts.
+fn may_lack_one(
+    caller: &Caller,
+    cluster_state: &ClusterState,
+    beginning: &str,
+    found: &[&Arc<Collection>],
+) -> bool {
+    if caller.has_grant(|grant| grant.collections.is_none()) {
+        return cluster_state.awaits_collection(beginning, found);
+    }
+    let is_lacking =
+        |name: &String| name.starts_with(beginning) && cluster_state.any_collection(name).is_err();
+    found.iter().any(|it| it.life.follows.is_some())
+        && caller.has_grant(|grant| grant.collections.iter().flatten().any(is_lacking))
 }
 
 impl Floor {
