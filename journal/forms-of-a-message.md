@@ -31,6 +31,8 @@ A batch asks up to four questions in turn: for purges, for the forms, for their 
 | A hash of its sender and the second at which it was sent, or else the length of its subject | Built first, since a privilege log states as much. It failed eight older tests, whose messages differ only in their bodies, as drafts and mass mailings do. |
 | **A hash of its sender, its date and the length of its body** | Chosen. It rules out a guess of another length, and confirms none. |
 
+Without a date, that was only a sender and a length, which [other drafts share](bugs/import-and-export/bug-purged-draft-keeps-others-out.md). The recipients and the length of the subject now stand in for the date.
+
 Two messages that both have a Message-ID go by that alone, since a program may send many in one second. So the hash says whether its message had one.
 A form without a Message-ID is not recognised if a converter has changed its sender's address or its words.
 

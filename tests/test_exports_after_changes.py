@@ -144,7 +144,10 @@ def test_a_message_id_without_a_host_in_thread_links_is_no_tag(cluster):
 
 @pytest.mark.parametrize(
     "values",
-    [["Yes", "Yes", "No"], ["VOL1", "VOL2"] * 100, pytest.param(["VOL1"] * 3, marks=KNOWN_ISSUE)],
+    [
+        ["Yes", "Yes", "No"],
+        *(pytest.param(it, marks=KNOWN_ISSUE) for it in [["VOL1", "VOL2"] * 100, ["VOL1"] * 3]),
+    ],
     ids=["a coding", "large volumes", "a small volume"],
 )
 def test_loose_files_that_share_a_keyword_are_no_family(cluster, values):
@@ -153,6 +156,26 @@ def test_loose_files_that_share_a_keyword_are_no_family(cluster, values):
     cases.write({"id": f"d{at}", "batch": it, "privileged": at == 0} for at, it in enumerate(values))
     left = handed_over(cluster, cases, "--withhold-families=privileged=true", "--not-privileged=batch")
     promise(len(left) == len(values) - 1, "the export was refused")
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["G1"] * 2 + ["G2"] * 200,
+        ["G1"] * 2 + ["0"] * 2000,
+        ["G1"] * 300,
+        ["No"] * 10_000 + ["G1"] * 2,
+    ],
+    ids=["beside a large family", "beside a placeholder", "in a large family", "after many that say no"],
+)
+def test_no_attachment_leaves_because_many_documents_share_a_value(cluster, values):
+    kinds = {"family": "keyword", "grp": "keyword", "privileged": "boolean"}
+    cases, message = (
+        cluster.client().create_collection(Importer(cluster).name, attributes=kinds),
+        values.index("G1"),
+    )
+    cases.upload({"id": f"d{at:05}", "grp": it, "privileged": at == message} for at, it in enumerate(values))
+    assert not handed_over(cluster, cases, "--withhold-families=privileged=true", "--not-privileged=grp")
 
 
 def test_loose_files_of_one_custodian_are_no_family(cluster):

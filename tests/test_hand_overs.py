@@ -54,6 +54,35 @@ def test_a_tag_from_a_grant_that_has_ended_keeps_no_privileged_document_readable
     admin.set_grant("second", role="read", filter=HOT, receives_from=["first"] * has_tagged)
 
 
+@pytest.mark.parametrize("is_revoked", [True, False])
+@pytest.mark.parametrize("has_tagged", [True, False])
+def test_a_tag_from_a_groups_own_earlier_grant_keeps_no_privileged_document_readable(
+    own_firm,  # noqa: F811
+    is_revoked,
+    has_tagged,
+):
+    cluster, provider = own_firm
+    mail, admin = make_mail(cluster), cluster.client()
+    admin.set_grant("first", **FIRST_LEVEL)
+    if has_tagged:
+        tag_and_mark(mail, cluster.client(key=provider.token("first")))
+    if is_revoked:
+        admin.revoke_grant("first")
+    if has_tagged:
+        with pytest.raises(tideline.Conflict, match='earlier grant.*"tags".*receives_from'):
+            admin.set_grant("first", role="read", filter=HOT)
+    admin.set_grant("first", role="read", filter=HOT, receives_from=["first"] * has_tagged)
+
+
+def test_a_group_that_has_written_gets_more_or_fewer_matters_without_a_declaration(own_firm):  # noqa: F811
+    cluster, provider = own_firm
+    make_mail(cluster)
+    for step, matters in enumerate([["m1"], ["m1", "m2"], ["m1"]]):
+        cluster.client().set_grant("first", role="write", filter={"in": {"matter": matters}})
+        ada = cluster.client(key=provider.token("first")).collection("mail")
+        ada.write(patch=[{"id": "m1-000", "add": {"tags": [f"t{step}"]}}])
+
+
 def test_only_a_pair_that_can_hand_a_document_over_is_refused(own_firm):  # noqa: F811
     admin = own_firm[0].client()
     make_mail(own_firm[0])

@@ -4,6 +4,8 @@ import itertools
 
 import pytest
 
+import tideline
+from known_issues import KNOWN_ISSUE, promise
 from support import eventually
 from test_import_changed_mailboxes import ASIDE
 from test_import_keeps_tags import texts
@@ -98,3 +100,67 @@ def test_an_upload_of_exported_mail_brings_no_purged_attachment_back(cluster):
     elsewhere.read("b.eml", form(0, "plain", 1, 1, 1))
     cases.upload([it | {"id": id} for id, it in documents(cluster, elsewhere.name).items()])
     assert [numbers(cases, it) for it in ["annex", "price"]] == [[], [0, 0]]
+
+
+def purge_and_export(cluster, purged, messages):
+    """Purges a part of message 0, and exports another collection, which has these messages."""
+    into, elsewhere = Importer(cluster), Importer(cluster)
+    into.read("a.eml", form(0, "plain", 1, 1, 0))
+    cases = cluster.client().collection(into.name)
+    cases.purge(list(texts(cases, filter={"match": purged})))
+    elsewhere.read(mailbox("b.mbox", messages), None)
+    cluster.run("export", elsewhere.name, "--all-attributes", "-o", "out.jsonl")
+    return cases, elsewhere.name
+
+
+@pytest.mark.parametrize("batch", [1, 2, 3, 5, 1000])
+@pytest.mark.parametrize("purged", ["advice", "annex"])
+def test_an_imported_export_brings_nothing_purged_back_wherever_its_batches_end(cluster, purged, batch):
+    forms = [form(number, it, 1, 1, 1) for it in WRAPPINGS for number in [0, 1]]
+    cases, _ = purge_and_export(cluster, purged, forms)
+    cluster.run("import", cases.name, "out.jsonl", "--create", f"--batch-size={batch}", ASIDE)
+    stays = {"annex": ["advice", "price"], "advice": ["annex", "price"]}[purged]
+    for word in "advice", "annex", "price":
+        came_in = [0] * 3 * (purged == "annex" and word in stays)
+        assert numbers(cases, word) == [0] * (word in stays) + came_in + [1] * 3, word
+
+
+def test_an_attachment_without_its_message_is_a_doubt_after_a_purge(cluster):
+    cases, other = purge_and_export(cluster, "annex", [form(0, "forward", 1, 1, 1)])
+    cluster.run("export", other, "--match=annex", "--all-attributes", "-o", "alone.jsonl")
+    assert "--bring-back-untraceable" in cluster.refuse("import", cases.name, "alone.jsonl", "--create")
+    assert numbers(cases, "annex") == []
+    cluster.run("import", cases.name, "alone.jsonl", "--bring-back-untraceable")
+    assert numbers(cases, "annex") == [0]
+
+
+def test_an_upload_judges_families_across_its_batches_and_names_what_it_keeps_out(cluster, caplog):
+    cases, other = purge_and_export(cluster, "annex", [form(it, "forward", 1, 1, 1) for it in range(4)])
+    records = [it | {"id": id} for id, it in sorted(documents(cluster, other).items())]
+    [annex] = [it for it in records if it["text"].startswith("annex n0")]
+    cases.add_attributes(cluster.client().collection(other).describe()["attributes"])
+    with pytest.raises(tideline.NotAllUploaded, match="untraceable") as refusal:
+        cases.upload([annex])
+    assert list(refusal.value.ids) == [annex["id"]]
+    assert cases.upload(records, batch_size=1).inserted == len(records) - 1
+    assert numbers(cases, "annex") == [1, 2, 3] and annex["id"] in caplog.text
+
+
+@KNOWN_ISSUE
+def test_an_imported_export_brings_nothing_purged_back_in_a_saved_message(cluster):
+    cases, _ = purge_and_export(cluster, "annex", [form(0, "saved", 1, 1, 1)])
+    cluster.run("import", cases.name, "out.jsonl", "--create", ASIDE)
+    promise(numbers(cases, "annex") == [])
+
+
+def test_a_purged_draft_keeps_no_other_draft_of_its_sender_and_length_out_unnamed(cluster):
+    def draft(to, subject, body="Lunch at 12"):
+        return f"From: a@x.com\nTo: {to}\nSubject: {subject}\n\n{body}\n"
+
+    into = Importer(cluster)
+    ids = into.read("a.eml", draft("y@x.com, z@x.com", "Advice", "The secret"))
+    cluster.client().collection(into.name).purge(list(ids))
+    assert into.read("b.eml", draft("z@x.com", "Advice"))
+    assert into.read("c.eml", draft("y@x.com, z@x.com", "Other"))
+    again = save("d.eml", draft("Zoe <Z@x.com>, y@x.com", "Advice", "The  secret"))
+    assert "was purged" in cluster.refuse("import", into.name, again)

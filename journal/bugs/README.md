@@ -491,6 +491,10 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A purged attachment came back in a forward, or after its message had changed](import-and-export/bug-purged-attachment-in-another-form.md)
 - [Purged mail without a Message-ID came back in other bytes](import-and-export/bug-purged-mail-without-a-message-id.md)
 - [A key with a filter loaded a purged message from a load file](import-and-export/bug-filtered-key-loads-a-purged-message.md)
+- [`--withhold-families` exported an attachment because other documents shared a value](import-and-export/bug-large-group-frees-a-family.md)
+- [A purged attachment came back through the import of an export](import-and-export/bug-export-brings-a-purged-attachment-back.md)
+- [A purged draft kept unrelated mail out](import-and-export/bug-purged-draft-keeps-others-out.md)
+- [`w10 year` and `within twelve words of` were searched as phrases](import-and-export/bug-more-loose-distances.md)
 
 ## Archives, receipts and purges
 
@@ -787,6 +791,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A write in a paused node outlasted its key's revocation](access/bug-write-outlasts-its-revocation.md)
 - [A change in a paused node outlasted its key's revocation](access/bug-change-outlasts-its-revocation.md)
 - [A tag from a grant that had ended kept a privileged document readable](access/bug-tag-from-an-ended-grant.md)
+- [A tag from a group's own earlier grant kept a privileged document readable](access/bug-hand-over-within-a-group.md)
 - [The console gave a late write a new date](access/bug-console-dates-a-late-write-anew.md)
 
 ## Memory and time

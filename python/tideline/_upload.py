@@ -1,6 +1,7 @@
 """Sends the batches of one upload, and accounts for every record. The node decides which are written."""
 
 import logging
+import re
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
@@ -19,8 +20,16 @@ MOST_NAMED = 10
 IDS_PER_LOAD = 1000
 #: While the nodes work on these, the next batch is encoded.
 MOST_BATCHES_IN_FLIGHT = 4
+#: The id of an imported message, with which those of its attachments begin.
+MESSAGE = re.compile("M-[0-9a-f]{24,}")
 
 log = logging.getLogger("tideline")
+
+
+def _family_of(id: str) -> str:
+    """The node judges an attachment by the earlier members of its family. Any other id stands for itself."""
+    message = MESSAGE.match(str(id))
+    return message[0] if message else id
 
 
 class Upload:
@@ -43,12 +52,14 @@ class Upload:
         self._different: dict[str, list[str]] = {}
         self._overruled: dict[str, list[str]] = {}
         self._unembedded: dict[str, str] = {}
+        #: Why each id counts as mail that was purged under another.
+        self._purged_copies: dict[str, str] = {}
         self._blank: set[str] = set()
         #: The ids that came again without a vector.
         self._repeated: set[str] = set()
 
     async def send_all(self, batches: Iterable[list[Body]]) -> None:
-        """Batches that share an id are sent in turn. So is the first, which shows most mistakes."""
+        """Batches that share an id or a family are sent in turn. So is the first, which shows most errors."""
         in_flight: deque[tuple[set[str], Task[None]]] = deque()
 
         async def finish_oldest() -> None:
@@ -57,7 +68,7 @@ class Upload:
 
         try:
             for number, batch in enumerate(batches):
-                ids = {body["id"] for body in batch}
+                ids = {_family_of(body["id"]) for body in batch}
                 while len(in_flight) == MOST_BATCHES_IN_FLIGHT or any(ids & sent for sent, _ in in_flight):
                     await finish_oldest()
                 # A model is slower than all else, so more batches would only queue for it.
@@ -87,6 +98,7 @@ class Upload:
             self._different.pop(body["id"], None)
             self._overruled.pop(body["id"], None)
             self._unembedded.pop(body["id"], None)
+            self._purged_copies.pop(body["id"], None)
             (self._blank.discard if str(body.get("text", "")).strip() else self._blank.add)(body["id"])
         rewritten = await self._rewrite_own(batch)
         rest = [body for body in batch if body["id"] not in rewritten]
@@ -99,11 +111,12 @@ class Upload:
                 self._note(answer[outcome], outcome, answer["snapshot"])
             self._different |= {it["id"]: it["fields"] for it in answer["different"]}
             self._unembedded |= {it["id"]: it["reason"] for it in answer["unembedded"]}
+            self._purged_copies |= {it["id"]: it["reason"] for it in answer.get("purged_copies", ())}
             pending = set(answer["pending"])
             rest = [body for body in rest if body["id"] in pending]
 
     def outcome(self) -> Uploaded:
-        named = self._different.keys() | self._unembedded.keys()
+        named = dict.fromkeys([*self._different, *self._unembedded, *self._kept_out("changed")])
         counts = Counter(outcome for id, (outcome, _) in self._outcomes.items() if id not in named)
         uploaded = Uploaded(max(self._snapshots))
         uploaded.inserted, uploaded.replaced = counts["inserted"], counts["replaced"]
@@ -115,8 +128,12 @@ class Upload:
         if uploaded.unchanged or uploaded.removed:
             told = "upload skipped %d records that were already there, and %d that had been deleted or purged"
             log.warning(told, uploaded.unchanged, uploaded.removed)
+        if alike := self._kept_out("message_id"):
+            log.warning(
+                "these have the Message-ID, or the sender, date and length, of purged mail: %s", alike
+            )
         if named:
-            failure = NotAllUploaded(self._complaint(), ids=[*self._different, *self._unembedded])
+            failure = NotAllUploaded(self._complaint(), ids=list(named))
             failure.uploaded = uploaded
             raise failure
         return uploaded
@@ -170,6 +187,9 @@ class Upload:
         self._outcomes |= dict.fromkeys(ids, (outcome, snapshot))
         self._snapshots.add(snapshot)
 
+    def _kept_out(self, reason: str) -> list[str]:
+        return [id for id, it in self._purged_copies.items() if it == reason]
+
     def _complaint(self) -> str:
         taken = {
             id for id, it in self._different.items() if self._scope and f"attributes.{self._scope}" in it
@@ -181,6 +201,8 @@ class Upload:
             for id, fields in self._different.items()
         ]
         reasons += [f"{id!r} gets no vector: {reason}" for id, reason in self._unembedded.items()]
+        doubt = "may lie in purged mail, as its family is incomplete. If not, `bring_back` 'untraceable'"
+        reasons += [f"{id!r} {doubt}" for id in self._kept_out("changed")]
         shown = "; ".join(reasons[:MOST_NAMED]) + ("; ..." if len(reasons) > MOST_NAMED else "")
         hint = ". `replace=True` writes records that differ, and keeps other attributes"
         if self._options["replace"]:

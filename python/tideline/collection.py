@@ -280,7 +280,7 @@ class AsyncCollection(Searchable):
         replace: bool = False,
         override: Iterable[str] = (),
         move: bool = False,
-        bring_back: Iterable[Literal["deleted", "purged"]] = (),
+        bring_back: Iterable[Literal["deleted", "purged", "untraceable"]] = (),
         embed: bool | None = None,
         reembed: bool = False,
     ) -> Uploaded:

@@ -6,7 +6,7 @@
 
 **Cause.** Connectors were known only as one word, and the short ones only with a slash.
 
-**Fix.** Between words, a connector's name and a number are refused whatever marks or blanks part them, unless a unit such as `days` follows, or `form` precedes. Receipts keep their meaning.
+**Fix.** Between words, a connector's name and a number are refused whatever marks or blanks part them, unless a unit such as `days` follows. [More spellings](bug-more-loose-distances.md) came later. Receipts keep their meaning.
 
 **Tests.** `a_distance_in_any_other_spelling_is_no_silent_phrase`, `test_a_misspelt_connector_in_a_term_list_is_no_silent_phrase`
 

@@ -53,7 +53,7 @@ object!(LoadRequest);
 pub enum Removal {
     Deleted,
     Purged,
-    /// With `mail`: it may have been purged under another id, but nothing shows that it was.
+    /// Mail that may have been purged under another id, although nothing shows that it was.
     Untraceable,
 }
 
@@ -63,7 +63,7 @@ pub enum Removal {
 pub struct MessageBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message_id: Option<String>,
-    /// This and the next two stand in for a Message-ID that the message or its copy lacks.
+    /// This and the next three stand in for a Message-ID that the message or its copy lacks.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub from: Option<String>,
     /// In milliseconds since 1970.
@@ -72,6 +72,10 @@ pub struct MessageBody {
     pub sent: Option<Date>,
     /// The characters of its body, without blanks.
     pub length: usize,
+    /// Without `sent`: the characters of its subject, without blanks, then a blank and the addresses of `To`, in lower case,
+    /// sorted and parted by commas.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub heading: Option<String>,
     /// The attached message that this record lies in.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -98,13 +102,14 @@ impl From<MessageBody> for MailMessage {
             from,
             sent,
             length,
+            heading,
             holder,
             is_saved,
             copies,
             may_have_changed,
             has_uncertain_ends,
         } = body;
-        let envelope = from.map(|from| Envelope { from, sent, length });
+        let envelope = from.map(|from| Envelope { from, sent, length, heading });
         Self { message_id, envelope, holder, is_saved, copies, may_have_changed, has_uncertain_ends }
     }
 }
@@ -120,12 +125,14 @@ impl From<MailMessage> for MessageBody {
             may_have_changed,
             has_uncertain_ends,
         } = message;
-        let (from, sent, length) = envelope.map(|it| (Some(it.from), it.sent, it.length)).unwrap_or_default();
+        let (from, sent, length, heading) =
+            envelope.map(|it| (Some(it.from), it.sent, it.length, it.heading)).unwrap_or_default();
         Self {
             message_id,
             from,
             sent,
             length,
+            heading,
             holder,
             is_saved,
             copies,

@@ -380,10 +380,10 @@ impl Node {
         let (grant, seen) = (grant.map(Arc::new), cluster_state.position());
         let new =
             grant.clone().map(|grant| tideline_model::GroupGrant { group: group.as_str().into(), grant });
-        let others = Vec::from_iter(cluster_state.group_grants());
+        let others = Vec::from_iter(cluster_state.group_grants().filter(|it| *it.group != *group));
         cluster_state.check_hand_overs(&others, new.as_slice())?;
         cluster_state.check_hand_overs(new.as_slice(), &others)?;
-        let past = Vec::from_iter(cluster_state.past_writers());
+        let past = Vec::from_iter(cluster_state.past_writers(&group));
         cluster_state
             .check_hand_overs(&past, new.as_slice())
             .map_err(|it| it.within("under an earlier grant"))?;

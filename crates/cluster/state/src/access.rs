@@ -49,10 +49,13 @@ impl ClusterState {
         self.api_keys.groups.keys().filter_map(|group| self.group_grant(group))
     }
 
-    /// The grants that have been revoked or replaced, and whose patches may still keep documents in another group's sight.
-    pub fn past_writers(&self) -> impl Iterator<Item = GroupGrant> {
-        self.api_keys.groups.iter().flat_map(|(group, record)| {
-            record.past_writers.iter().map(|grant| GroupGrant { group: group.clone(), grant: grant.clone() })
+    /// The grants that have been revoked or replaced, and whose patches may still keep documents in a group's sight. The
+    /// present grant of the `renewed` group counts as replaced.
+    pub fn past_writers(&self, renewed: &str) -> impl Iterator<Item = GroupGrant> {
+        self.api_keys.groups.iter().flat_map(move |(group, record)| {
+            let grants =
+                if **group == *renewed { self.writers_of(record) } else { record.past_writers.clone() };
+            grants.into_iter().map(|grant| GroupGrant { group: group.clone(), grant })
         })
     }
 
@@ -71,8 +74,9 @@ impl ClusterState {
             )
         });
         receivers.iter().try_for_each(|receiver| {
-            let mut others = givers.iter().filter(|it| it.group != receiver.group);
-            others.try_for_each(|giver| receiver.check_hand_over_from(giver, |name| lists.contains(name)))
+            givers
+                .iter()
+                .try_for_each(|giver| receiver.check_hand_over_from(giver, |name| lists.contains(name)))
         })
     }
 

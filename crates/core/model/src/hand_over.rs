@@ -42,7 +42,7 @@ fn handed_over_by(giver: &Grant, receiver: &Grant, is_list: impl Fn(&str) -> boo
         return None;
     }
     let (given, received) = (conditions(given.filter()), conditions(received.filter()));
-    if given.iter().all(|it| received.contains(it)) {
+    if given.iter().all(|ours| received.iter().any(|theirs| implies(theirs, ours))) {
         return None;
     }
     let may_patch = |attribute: &str| giver.check_patch([attribute].into_iter()).is_ok();
@@ -57,9 +57,24 @@ fn handed_over_by(giver: &Grant, receiver: &Grant, is_list: impl Fn(&str) -> boo
     if given.iter().any(|ours| received.iter().any(|theirs| never_meet(ours, theirs))) {
         return None;
     }
-    // What the giver shows passes the conditions that both have, with or without a patch.
-    let own = received.into_iter().filter(|it| !given.contains(it));
+    // What the giver shows passes the conditions that both have, with or without a patch, and those that only allow more values.
+    // In a list, a patch can put one of those beside the giver's.
+    let is_wider = |theirs: &Filter| {
+        matches!(theirs, Filter::In { attribute, .. } if !is_list(attribute))
+            && given.iter().any(|ours| implies(ours, theirs))
+    };
+    let own = received.into_iter().filter(|it| !given.contains(it) && !is_wider(it));
     own.flat_map(Filter::own_attributes).find(|it| may_patch(it))
+}
+
+/// Whether the conditions are the same, or the first allows only some of the second's values.
+fn implies(first: &Filter, second: &Filter) -> bool {
+    match (first, second) {
+        (Filter::In { attribute, values }, Filter::In { attribute: other, values: others }) => {
+            attribute == other && values.iter().all(|it| others.contains(it))
+        }
+        _ => first == second,
+    }
 }
 
 fn are_apart<T: Ord>(ours: &Option<BTreeSet<T>>, theirs: &Option<BTreeSet<T>>) -> bool {

@@ -69,13 +69,15 @@ pub enum Remainder {
     Attachment,
 }
 
-/// What a message is known by if it or its copy has no Message-ID. Of what it says, there is only the length.
+/// What a message is known by if it or its copy has no Message-ID. Of what it says, there are only lengths.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Envelope {
     pub from: String,
     pub sent: Option<Date>,
-    /// See [`Self::length_of`]. It tells apart drafts, which have no date, and what a program sends in one second.
+    /// The characters of its body, without blanks. It tells apart what a program sends in one second.
     pub length: usize,
+    /// What stands in for the date that a draft lacks: the length of its subject, and its recipients.
+    pub heading: Option<String>,
 }
 
 /// What is known of a message besides its id.
@@ -186,7 +188,7 @@ impl MailMessage {
         };
         let envelope = MailId::parse(document.id.as_str())
             .and_then(|_| text(Self::FROM))
-            .map(|from| Envelope { from, sent, length: Envelope::length_of(&document.text) });
+            .map(|from| Envelope::new(from, sent, &document.text));
         Self { message_id: text(Self::MESSAGE_ID), envelope, ..Self::default() }
     }
 
@@ -246,13 +248,22 @@ impl MailMessage {
 }
 
 impl Envelope {
-    /// The characters of an imported message's text, without its blanks and the headers with which it begins.
-    pub fn length_of(text: &str) -> usize {
-        text.split_once("\n\n").map_or(0, |it| it.1.chars().filter(|it| !it.is_whitespace()).count())
+    /// `text` is that of an imported message, which begins with its headers. Unlike an attribute, those can't be left out.
+    pub fn new(from: String, sent: Option<Date>, text: &str) -> Self {
+        let (headers, body) = text.split_once("\n\n").unwrap_or((text, ""));
+        let length = |text: &str| text.chars().filter(|it| !it.is_whitespace()).count();
+        let header = |name| headers.lines().find_map(|it| it.strip_prefix(name)).unwrap_or_default();
+        let heading = sent.is_none().then(|| {
+            // Programs differ in the names that they give, and in the order.
+            let words = header("To: ").split([' ', ',', ';', '<', '>', '"', '\'']);
+            let to = BTreeSet::from_iter(words.filter(|it| it.contains('@')).map(str::to_lowercase));
+            format!("{} {}", length(header("Subject: ")), Vec::from_iter(to).join(","))
+        });
+        Self { from, sent, length: length(body), heading }
     }
 
     fn kin(&self, has_message_id: bool) -> Kin {
-        let when = self.sent.map(|it| it.to_string()).unwrap_or_default();
+        let when = self.sent.map(|it| it.to_string()).or(self.heading.clone()).unwrap_or_default();
         Kin::of(
             if has_message_id { "envelope with an id" } else { "envelope" },
             &format!("{when} {} {}", self.length, self.from),

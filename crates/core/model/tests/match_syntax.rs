@@ -170,8 +170,32 @@ fn a_distance_in_any_other_spelling_is_no_silent_phrase() {
             }
         }
     }
+    let others = [
+        "price w10 year",
+        "price w10 years",
+        "price w 10 percent",
+        "price within10 days",
+        "price within 10 year",
+        "price within 10 business",
+        "form w10 fixing",
+        "price within twelve words of fixing",
+        "price within twenty five fixing",
+        "price within a dozen words of fixing",
+        "price inside 10 words from fixing",
+        "price with in 10 fixing",
+        "price withn 10 fixing",
+        "price wihtin 10 fixing",
+        "price whithin 10 fixing",
+    ];
+    for source in others {
+        assert!(Match::parse_as(source, Syntax::DtSearch).is_err(), "{source}");
+    }
     let phrases = [
         "paid within 30 days of it",
+        "paid within 90 trading days",
+        "paid within twenty four hours",
+        "paid within one year",
+        "paid with 10 checks",
         "form w2",
         "w2 wages",
         "George W Bush",

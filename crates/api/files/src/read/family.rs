@@ -374,11 +374,10 @@ fn message_record(message: &Message, body: &Body, zones: &Zones) -> Result<Recor
 /// What [`MailMessage::of`] will find in a message's document.
 fn names_of(record: &Record) -> Result<MailMessage> {
     let field = |name: &str| record.get(name).and_then(Value::as_str);
-    let (sent, length) =
-        (field("sent").map(Date::parse).transpose()?, field("text").map_or(0, Envelope::length_of));
+    let (sent, text) = (field("sent").map(Date::parse).transpose()?, field("text").unwrap_or_default());
     Ok(MailMessage {
         message_id: field(MailMessage::MESSAGE_ID).filter(|it| is_message_id(it)).map(str::to_owned),
-        envelope: field("from").map(|from| Envelope { from: from.to_owned(), sent, length }),
+        envelope: field("from").map(|from| Envelope::new(from.to_owned(), sent, text)),
         ..MailMessage::default()
     })
 }

@@ -27,10 +27,8 @@ use crate::extract::Path;
 use crate::filter_copies::FilterCopies;
 use crate::reply::{HandlerResult, to_json};
 
-/// So many documents show whether an attribute's values are families or categories.
-const SAMPLE: u32 = 10_000;
-/// No matter's families have so many members on average.
-const SMALLEST_CATEGORY: usize = 100;
+/// No coding says yes and no in more ways.
+const MOST_FLAGS: usize = 16;
 
 /// A request, validated.
 struct Question {
@@ -221,21 +219,27 @@ impl Searches<'_> {
         for by in keywords.filter(|&by| Some(by) != schema.cluster_by.as_ref() && !describes_files(by)) {
             let free_relatives =
                 vec![Filter::related(by, is_withheld.clone()), Filter::Not(is_withheld.clone().into())];
-            if has_hit(Filter::And(free_relatives)).await? && !self.is_a_category(by).await? {
+            if has_hit(Filter::And(free_relatives)).await? && !self.is_a_coding(by).await? {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Whether the attribute only says yes or no, or has so few values that they can't be families, as a volume or a coding has.
-    async fn is_a_category(&self, name: &String) -> Result<bool> {
-        let hits = self.hits(Filter::Exists(name.clone()), Some(name), SAMPLE).await?;
-        let count = hits.len();
-        let values =
-            BTreeSet::from_iter(hits.into_iter().filter_map(|hit| hit.document?.attributes.remove(name)));
+    /// Whether every value of the attribute says yes or no. How many documents share a value shows nothing, since a family can
+    /// be as large as a volume.
+    async fn is_a_coding(&self, name: &String) -> Result<bool> {
         let is_flag = |word: String| !is_bare_number(&word) && flag(&word).is_some();
-        Ok(values.len() * SMALLEST_CATEGORY <= count || values.iter().flat_map(texts).all(is_flag))
+        let mut unseen = vec![Filter::Exists(name.clone())];
+        for _ in 0..=MOST_FLAGS {
+            let Some(hit) = self.hits(Filter::And(unseen.clone()), Some(name), 1).await?.pop() else {
+                return Ok(true);
+            };
+            let value = hit.document.and_then(|mut it| it.attributes.remove(name));
+            let Some(value) = value.filter(|it| texts(it).into_iter().all(is_flag)) else { break };
+            unseen.push(Filter::Not(Filter::In { attribute: name.clone(), values: [value].into() }.into()));
+        }
+        Ok(false)
     }
 
     /// An untraced document was in the family that is named after it, if there is one. A slip sheet doesn't show that,

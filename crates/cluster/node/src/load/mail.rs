@@ -10,14 +10,13 @@ use tideline_model::{
 };
 use tideline_state::ClusterState;
 
+use super::holders::{Families, MOST_HOLDERS};
 use super::purged_mail::{Purges, Suspect};
 use super::{Load, LoadOutcome, LoadPlan, Loader, TEXT};
 
 /// The attributes that hold a part of what a message says.
 const CONTENT: [&str; 6] = ["subject", "from", "to", "cc", "bcc", "file_name"];
 const SOURCE: &str = "source";
-/// No deeper message is read, and a request's holders may form a ring.
-const MOST_HOLDERS: usize = 100;
 
 impl Loader<'_> {
     /// Takes the copies of purged mail out of what the plan inserts, and the purged ids out of the `refilled`. The rest
@@ -48,7 +47,9 @@ impl Loader<'_> {
         if collection.last_purge().0 > 0 && new.len() + refilled.len() > 0 {
             let by_id =
                 BTreeMap::from_iter(load.records.iter().map(|it| (it.document.id.as_str(), &it.document)));
-            let suspects = Vec::from_iter(new.iter().map(|it| load.suspect(it.1, schema, &by_id)));
+            let undescribed = Vec::from_iter(new.iter().map(|it| it.1).filter(|_| load.mail.is_none()));
+            let families = Box::pin(self.families_of(&undescribed, cluster_state, access_filter)).await?;
+            let suspects = Vec::from_iter(new.iter().map(|it| load.suspect(it.1, schema, &by_id, &families)));
             let rewritten = Vec::from_iter(refilled.iter().map(|it| it.1));
             let purges = Purges::of(self.node, cluster_state, collection, &suspects, &rewritten).await?;
             for (&(&place, _), suspect) in new.iter().zip(&suspects) {
@@ -96,7 +97,8 @@ impl Loader<'_> {
             let is_shown = access_filter.is_none() || original.scope != ErasedScope::Unknown;
             return Some(Ok(LoadOutcome::PurgedMail(objection, is_shown.then(|| original.id.clone()))));
         }
-        let doubt = purges.doubt(suspect).filter(|_| load.mail.is_some() && !load.brings_back_untraceable);
+        let may_doubt = (load.mail.is_some() || suspect.lacks_holders) && !load.brings_back_untraceable;
+        let doubt = purges.doubt(suspect).filter(|_| may_doubt);
         doubt.map(|objection| Ok(LoadOutcome::PurgedMail(objection, None)))
     }
 }
@@ -108,6 +110,7 @@ impl Load {
         document: &'a Document,
         schema: &Schema,
         by_id: &BTreeMap<&str, &Document>,
+        families: &'a Families,
     ) -> Suspect<'a> {
         let own_id = document.id.as_str();
         let family_id = MailId::parse(own_id).map_or(own_id, |it| it.message);
@@ -125,7 +128,9 @@ impl Load {
             let is_saved = own.is_saved;
             messages.extend([(own, is_saved)].into_iter().chain(holders.map(|it| (Cow::Borrowed(it), true))));
         }
-        Suspect { document, scope: counting_scope(schema, document), messages }
+        let (holders, lacks_holders) = families.holders(&document.id);
+        messages.extend(holders.into_iter().map(|it| (Cow::Borrowed(it), true)));
+        Suspect { document, scope: counting_scope(schema, document), messages, lacks_holders }
     }
 
     /// Mail is what a document began as. So of the fields in which they `differ`, it leaves those alone that a later

@@ -17,6 +17,7 @@
 
 mod from_version_6;
 mod from_version_7;
+mod holders;
 mod kept;
 mod mail;
 mod purged_mail;

@@ -23,6 +23,8 @@ pub(super) struct Suspect<'a> {
     /// The messages that it is, holds or lies in, from that of its family on. Each comes with whether the record may be or hold
     /// one of its attachments.
     pub messages: Vec<(Cow<'a, MailMessage>, bool)>,
+    /// Whether it may lie in a message of which nothing is known.
+    pub lacks_holders: bool,
 }
 
 /// The shards' answers about one plan.
@@ -207,6 +209,7 @@ impl Purges {
     pub fn doubt(&self, suspect: &Suspect) -> Option<MailObjection> {
         let message = suspect.id().map(|_| &suspect.messages[0].0)?;
         match self.samples.iter().find(|(_, scopes)| scopes.iter().any(|it| suspect.counts(it)))?.0 {
+            _ if suspect.lacks_holders => Some(MailObjection::Changed),
             Remainder::OlderId => Some(MailObjection::OlderId),
             _ if message.has_uncertain_ends => Some(MailObjection::Changed),
             Remainder::More | Remainder::Attachment if message.message_id.is_some() => None,

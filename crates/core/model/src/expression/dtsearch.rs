@@ -29,16 +29,18 @@ const SHORT_PROXIMITY: [&str; 2] = ["p", "n"];
 const CONNECTORS: [&str; 9] = ["adj", "onear", "xor", "wi", "near", "within", "pre", "same", "except"];
 /// Further names that are taken for connectors before a distance.
 const LOOSE_PROXIMITY: [&str; 5] = ["wi", "onear", "around", "notw", "prox"];
+/// The names that are English before a measure, as in `within 30 days`.
+const PREPOSITIONS: [&str; 4] = ["within", "with", "near", "around"];
 /// How many words after a connector's name are looked at.
-const LOOSE_WORDS: usize = 4;
-const NUMBERS: [&str; 15] = [
-    "one", "two", "three", "four", "five", "six", "seven", "eight", "nine", "ten", "fifteen", "twenty",
-    "thirty", "fifty", "hundred",
-];
-const UNITS: [&str; 15] = [
-    "second", "minute", "hour", "day", "business", "calendar", "working", "week", "month", "year", "mile",
-    "feet", "meter", "km", "percent",
-];
+const LOOSE_WORDS: usize = 6;
+const NUMBERS: &str = "one two three four five six seven eight nine ten eleven twelve thirteen fourteen fifteen sixteen \
+    seventeen eighteen nineteen twenty thirty forty fifty sixty seventy eighty ninety hundred thousand dozen";
+/// After any number but one, these take an `s`.
+const COUNTED_UNITS: [&str; 9] =
+    ["second", "minute", "hour", "day", "week", "month", "year", "mile", "meter"];
+const OTHER_UNITS: [&str; 3] = ["feet", "km", "percent"];
+const TAX_FORMS: [&str; 5] = ["w2", "w4", "w8", "w8ben", "w9"];
+const KINDS_OF_DAY: [&str; 4] = ["business", "calendar", "working", "trading"];
 
 impl Parser<'_> {
     pub(super) fn dtsearch_and(&mut self) -> Parsed {
@@ -94,33 +96,51 @@ impl Parser<'_> {
     }
 
     /// Whether a connector and a distance begin at this word, with any marks or blanks between them, and have words on both sides.
-    /// In `within 30 days` the number has a unit, and so is no distance. Nor is that of `form w2`.
+    /// Before `5 words of`, any word is a connector.
     fn is_at_loose_proximity(&self, word: &str, before: Option<&Pattern>) -> bool {
-        let follows_words = before.is_some_and(|it| !matches!(it, Pattern::Term(term) if term == "form"));
-        let pieces = if follows_words { pieces_of(word) } else { Vec::new() };
-        let Some((name, rest)) = pieces.split_first() else { return false };
-        if !is_connector_name(name) {
+        let mut pieces = pieces_of(word);
+        let follows_form = matches!(before, Some(Pattern::Term(term)) if term == "form");
+        if before.is_none() || follows_form && TAX_FORMS.contains(&&*pieces.concat()) {
             return false;
         }
-        let mut rest = rest.to_vec();
+        let is_whole = pieces.len() == 1;
         for ahead in 1..=LOOSE_WORDS {
             match self.peek(ahead) {
-                Symbol::Word(word) => rest.extend(pieces_of(word)),
+                Symbol::Word(word) => pieces.extend(pieces_of(word)),
                 // Any other piece will do for the far side.
-                Symbol::Quoted(_) | Symbol::Open => rest.push(String::new()),
+                Symbol::Quoted(_) | Symbol::Open => pieces.push(String::new()),
                 _ => break,
             }
         }
-        let is_distance = |it: &String| it.starts_with(analyzer::is_digit) || NUMBERS.contains(&&**it);
-        let is_unit = |it: &String| UNITS.contains(&it.strip_suffix('s').unwrap_or(it));
-        // `w/in 5`, `w in 5` and `with in 5`.
-        let rest = if rest.first().is_some_and(|it| it == "in") { &rest[1..] } else { &rest[..] };
-        matches!(rest, [distance, next, ..] if is_distance(distance) && !is_unit(next))
+        let pieces = Vec::from_iter(pieces.iter().map(String::as_str));
+        let (name, is_connector, rest) = match &pieces[..] {
+            [name @ "with", "in", rest @ ..] => (*name, true, rest),
+            [name, "in", rest @ ..] | [name, rest @ ..] => (*name, is_connector_name(name), rest),
+            [] => return false,
+        };
+        let (number, far_side) = rest.split_at(rest.iter().take_while(|it| is_distance(it)).count());
+        match (number, far_side) {
+            ([], _) | ([_], []) => false,
+            (_, ["word" | "words", "of" | "from" | "before" | "after", _, ..]) => true,
+            _ => is_connector && !(is_whole && PREPOSITIONS.contains(&name) && is_measure(number, far_side)),
+        }
     }
 }
 
 fn is_connector_name(name: &str) -> bool {
     [&FOREIGN_PROXIMITY[..], &SHORT_PROXIMITY, &LOOSE_PROXIMITY].concat().contains(&name)
+        || name.len().abs_diff("within".len()) <= 1 && strsim::osa_distance(name, "within") == 1
+}
+
+fn is_distance(piece: &str) -> bool {
+    piece.starts_with(analyzer::is_digit) || NUMBERS.split(' ').any(|it| it == piece)
+}
+
+/// Whether the number has a unit that agrees with it. `within 10 year` may be a search for `year`.
+fn is_measure(number: &[&str], after: &[&str]) -> bool {
+    let Some(&unit) = after.iter().find(|it| !KINDS_OF_DAY.contains(it)) else { return false };
+    let singular = if matches!(number, ["1" | "one"]) { Some(unit) } else { unit.strip_suffix('s') };
+    OTHER_UNITS.contains(&unit) || singular.is_some_and(|it| COUNTED_UNITS.contains(&it))
 }
 
 /// Its runs of letters and its runs of digits, in lower case.

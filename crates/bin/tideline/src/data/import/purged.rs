@@ -85,8 +85,8 @@ pub fn complaint(PurgedCopy { id, reason, of }: &PurgedCopy, has_custodian: bool
              first file and --set. {IF_NONE}"
         ),
         MailObjection::Changed => format!(
-            "it may have been purged with other bytes, or as a part of another message, since its file has changed \
-             or can be read in several ways. {IF_NONE}"
+            "it may have been purged with other bytes, or as a part of another message, since its file has changed, \
+             can be read in several ways, or lacks an earlier member of its family. {IF_NONE}"
         ),
         MailObjection::Hidden => {
             "the collection has had a purge, and this key may not ask whether that was of this \

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tideline_api::{LoadRequest, LoadResponse};
 use tideline_files::{BadRecord, Fields};
-use tideline_model::{DocId, MailMessage, Snapshot, names_custodian};
+use tideline_model::{DocId, MailId, MailMessage, Snapshot, names_custodian};
 use tokio::task::JoinHandle;
 
 use super::history::{Chain, History};
@@ -104,8 +104,9 @@ impl<'a> Sender<'a> {
                 self.totals.resumed += 1;
                 continue;
             }
-            if !batch.has_room_for(&record, self.batch_size) {
-                self.send(std::mem::take(&mut batch), fields).await?;
+            while !batch.has_room_for(&record, self.batch_size) {
+                let rest = batch.split_off_family_of(&record);
+                self.send(std::mem::replace(&mut batch, rest), fields).await?;
             }
             batch.bytes += record.document.total_bytes();
             batch.records.push(record);
@@ -124,7 +125,13 @@ impl<'a> Sender<'a> {
         let mail =
             last.mail_origin.is_some().then(|| records.iter().flat_map(|it| described(fields, it)).collect());
         let only_adds_mail = !self.template.replace && mail.is_some();
-        if self.in_flight.len() == BATCHES_IN_FLIGHT {
+        // The node judges an exported attachment by the earlier members of its family, so those must have arrived.
+        let most = if exported_id(&records[0]).is_some_and(|it| !it.part.is_empty()) {
+            1
+        } else {
+            BATCHES_IN_FLIGHT
+        };
+        while self.in_flight.len() >= most {
             self.settle_oldest().await?;
         }
         let scope = self.remote.schema.scoped_by().map(|(name, _)| name);
@@ -223,6 +230,20 @@ impl Batch {
                 && first.mail_origin.is_some() == record.mail_origin.is_some()
         })
     }
+
+    /// Takes the last records out if they are exported members of the `next` one's family, unless they are all.
+    fn split_off_family_of(&mut self, next: &Record) -> Self {
+        let Some(next) = exported_id(next) else { return Self::default() };
+        let is_stranger = |it: &Record| exported_id(it).is_none_or(|it| it.message != next.message);
+        let start = self.records.iter().rposition(is_stranger).map_or(self.records.len(), |it| it + 1);
+        let records = self.records.split_off(start);
+        Self { bytes: records.iter().map(|it| it.document.total_bytes()).sum(), records }
+    }
+}
+
+/// The id of mail that was not read from a mailbox.
+fn exported_id(record: &Record) -> Option<MailId<'_>> {
+    MailId::parse(record.document.id.as_str()).filter(|_| record.mail_origin.is_none())
 }
 
 fn whose_value(fields: &[String]) -> &'static str {
