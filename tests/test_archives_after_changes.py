@@ -231,6 +231,25 @@ def test_a_stray_file_hides_no_missing_mount(own_cluster, stray):
     cluster.run("collection", "close", case.name, "--archive", "mount/cold")
 
 
+@KNOWN_ISSUE
+@pytest.mark.parametrize("is_upgraded, strays", [(False, 257), (True, 1)])
+def test_no_number_of_stray_files_hides_a_missing_mount(previous, tmp_path, is_upgraded, strays):
+    program = previous if is_upgraded else PROGRAM
+    with Cluster(tmp_path / "cluster", 1, program) as cluster:
+        case = Case(cluster, shards=1)
+        case.write("a")
+        must(cluster, program, "backup", "--archive", "mount/daily")
+        install(cluster, PROGRAM, 0)
+        wait_for_version_8(cluster)
+        Path("mount").rename("unmounted")
+        Path("mount").mkdir()
+        for number in range(strays):
+            Path(f"mount/{number}.log").touch()
+        promise(
+            command(cluster, PROGRAM, "collection", "close", case.name, "--archive", "mount/cold")[0] != 0
+        )
+
+
 @pytest.mark.parametrize("restorer", ["0.9.0", "this release"])
 def test_what_0_9_backs_up_after_the_upgrade_is_disclosed_after_a_restore(previous, tmp_path, restorer):
     def write(case, id):
