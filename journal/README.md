@@ -71,6 +71,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Weighted sums](weighted-sums.md): the best texts first, and why a sum still costs more than 1.3 vector searches.
 - [Keywords a term at a time](term-at-a-time.md): block bounds, required terms and plain phrases, beside tantivy.
 - [What a segment costs a word](what-a-segment-costs-a-word.md): term counts from the scan, linear sums for long queries, and a fair comparison with tantivy.
+- [Sets of copies](sets-of-copies.md): one score for exact copies, a second code for near ones, and a gain that was partly a compiler's.
 - [Passages](passages.md): hidden inside the block of codes, so that no floor can count them.
 - [The filters `similar` and `_written`](similar.md): proven bounds in the index, and a vector search as the short cut.
 
