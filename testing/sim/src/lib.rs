@@ -193,7 +193,7 @@ fn simulate(seed: u64, scenario: Scenario) -> Result<Summary, String> {
 /// Small limits, and pilots in a third of the scans that ask several nodes.
 fn settings_with_pilots() -> Settings {
     let mut settings = Settings::small();
-    (settings.search.pilots.least_nodes, settings.search.pilots.percent_when_idle) = (2, 33);
+    settings.search.pilots.force(33);
     settings
 }
 

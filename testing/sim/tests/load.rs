@@ -114,7 +114,7 @@ fn a_node_that_falls_to_a_fraction_of_its_speed_makes_next_to_no_search_late() {
 fn a_pilot_that_is_slowed_or_paused_makes_next_to_no_search_late() {
     [16, 0].into_par_iter().for_each(|times| {
         let mut settings = Settings::default();
-        (settings.search.pilots.least_nodes, settings.search.pilots.percent_when_idle) = (2, 100);
+        settings.search.pilots.force(100);
         let (mut cluster, capacity) = nine_nodes_with(settings, true);
         cluster.slow_down(1000, 4, times);
         let outcomes = cluster.run(4, &[lawyers(0.6 * capacity)]).remove(0);

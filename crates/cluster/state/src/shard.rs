@@ -48,7 +48,7 @@ pub struct ShardState {
     /// that took it away. A node that is down can keep purged documents for long.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub former_holders: BTreeMap<NodeId, Snapshot>,
-    /// What one replica takes, by the latest report. Only the planner reads it.
+    /// What one replica takes, by the latest report. No answer depends on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub size: Option<Size>,
     #[serde(default, skip_serializing_if = "ShardRole::is_serving")]

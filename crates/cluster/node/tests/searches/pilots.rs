@@ -12,11 +12,13 @@ use tideline_search::{PilotSettings, Settings};
 use crate::cluster::{Cluster, Packet};
 
 const SEARCHES: usize = 120;
+const ALWAYS: PilotSettings = PilotSettings { least_nodes: 2, least_bytes_a_node: 1, percent_when_idle: 100 };
 
-async fn start(percent_when_idle: u8) -> Cluster {
-    let settings =
-        Settings { pilots: PilotSettings { least_nodes: 2, percent_when_idle }, ..Settings::small() };
-    Cluster::with_settings(settings, |_| "", 18, 9, 1, 2).await
+/// It waits for the shards to be stored, and their sizes reported.
+async fn start(pilots: PilotSettings) -> Cluster {
+    let cluster = Cluster::with_settings(Settings { pilots, ..Settings::small() }, |_| "", 18, 9, 1, 2).await;
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    cluster
 }
 
 fn request_with_cutoff(packet: &mut Packet) -> Option<&mut NodeRequest> {
@@ -25,8 +27,8 @@ fn request_with_cutoff(packet: &mut Packet) -> Option<&mut NodeRequest> {
 }
 
 /// Counts the requests that come with a cutoff: those with the true statistics, and those with the pilots' guess.
-async fn requests_with_cutoffs(percent_when_idle: u8) -> [u32; 2] {
-    let (mut cluster, counts) = (start(percent_when_idle).await, Arc::<[AtomicU32; 2]>::default());
+async fn requests_with_cutoffs(pilots: PilotSettings) -> [u32; 2] {
+    let (mut cluster, counts) = (start(pilots).await, Arc::<[AtomicU32; 2]>::default());
     let seen = counts.clone();
     cluster.tamper(move |mut packet| {
         if let Some(ask) = request_with_cutoff(&mut packet) {
@@ -40,14 +42,19 @@ async fn requests_with_cutoffs(percent_when_idle: u8) -> [u32; 2] {
 }
 
 #[tokio::test(start_paused = true)]
-async fn vectors_sums_and_guessed_texts_follow_pilots_but_not_on_idle_nodes() {
-    assert!(requests_with_cutoffs(100).await.iter().all(|&count| count > 20));
-    assert_eq!(requests_with_cutoffs(0).await, [0, 0]);
+async fn vectors_sums_and_guessed_texts_follow_pilots_but_not_on_idle_or_small_nodes() {
+    assert!(requests_with_cutoffs(ALWAYS).await.iter().all(|&count| count > 20));
+    let least_bytes_a_node = Settings::default().pilots.least_bytes_a_node;
+    for pilots in
+        [PilotSettings { percent_when_idle: 0, ..ALWAYS }, PilotSettings { least_bytes_a_node, ..ALWAYS }]
+    {
+        assert_eq!(requests_with_cutoffs(pilots).await, [0, 0]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_false_cutoff_or_guess_of_the_pilots_is_repaired() {
-    let (mut cluster, mut rng) = (start(100).await, SeededRng::new(&[1]));
+    let (mut cluster, mut rng) = (start(ALWAYS).await, SeededRng::new(&[1]));
     cluster.tamper(move |mut packet| {
         if let Some(NodeRequest { pruning: Pruning::Advised { cutoff: Some(cutoff), .. }, scoring, .. }) =
             request_with_cutoff(&mut packet)
@@ -66,7 +73,7 @@ async fn a_false_cutoff_or_guess_of_the_pilots_is_repaired() {
 
 #[tokio::test(start_paused = true)]
 async fn pilots_that_are_lost_late_or_repeated_change_no_answer() {
-    let (mut cluster, mut rng) = (start(100).await, SeededRng::new(&[2]));
+    let (mut cluster, mut rng) = (start(ALWAYS).await, SeededRng::new(&[2]));
     cluster.tamper(move |packet| match packet.frame {
         Frame::Order(attempt, Order::Ask(_)) | Frame::Reply(attempt, Reply::Ended(..))
             if attempt.number < 3 =>
