@@ -150,7 +150,12 @@ impl Default for Settings {
             reporting_rows: 1 << 18,
             reporting_work: Duration::from_micros(500),
             guessed_hits_a_node: 128,
-            pilots: PilotSettings { least_nodes: 16, least_bytes_a_node: 12 << 30, percent_when_idle: 0 },
+            pilots: PilotSettings {
+                is_on: false,
+                least_nodes: 16,
+                least_bytes_a_node: 12 << 30,
+                percent_when_idle: 0,
+            },
             rows_worth_a_request: 8192,
             slices_scanned_alone: 8,
             longest_tick: Duration::from_millis(40),

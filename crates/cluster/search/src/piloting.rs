@@ -14,6 +14,10 @@ const MOST_TICKS: u32 = 12;
 /// When a scan has pilots.
 #[derive(Clone, Copy, Debug)]
 pub struct PilotSettings {
+    // Gains: a seventh of a full node's CPU. Off because the second wait gained nothing on the one real cluster that has
+    // had them, and with longer holds made it refuse searches while it idled. Turn it on once a real cluster of full
+    // nodes has held a higher rate with them. See journal/pilots.md.
+    pub is_on: bool,
     /// A scan of fewer nodes has none.
     pub least_nodes: usize,
     /// Nor has one of a collection that gives each node less than this to scan. They would save it too little to make
@@ -28,16 +32,16 @@ pub struct PilotSettings {
 impl PilotSettings {
     /// For tests: so many scans in 100 have pilots, however small and idle the cluster is.
     pub fn force(&mut self, percent: u8) {
-        *self = Self { least_nodes: 2, least_bytes_a_node: 0, percent_when_idle: percent };
+        *self = Self { is_on: true, least_nodes: 2, least_bytes_a_node: 0, percent_when_idle: percent };
     }
 }
 
 impl Coordinator<'_> {
     pub fn with_pilots(&self, ranker: Ranker, query: &ShardQuery) -> Ranker {
         let searcher = self.searcher;
-        let PilotSettings { least_nodes, least_bytes_a_node, percent_when_idle } = searcher.pilots;
+        let PilotSettings { is_on, least_nodes, least_bytes_a_node, percent_when_idle } = searcher.pilots;
         let is_busy = || searcher.rounds.rotas.paces.lock().are_nodes_busy(Instant::now());
-        let would_pay = self.shard_count() as usize >= least_nodes
+        let would_pay = is_on && self.shard_count() as usize >= least_nodes
             && matches!(query.ranking, Ranking::Text(_) | Ranking::Vector(_) | Ranking::Sum { .. })
             // Whoever watches a search wants to see its cutoff rise.
             && !self.trace.is_watched

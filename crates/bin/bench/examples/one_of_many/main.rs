@@ -61,7 +61,7 @@ struct Arguments {
     isa: Option<String>,
     /// The cutoffs, in turn: none, streamed, lost, pilots, final (handed over with the request), or a number, which
     /// hands over the score at that multiple of k. As in a cluster, none is streamed to a keyword scan that guesses
-    #[arg(long, value_delimiter = ',', default_value = "streamed,pilots")]
+    #[arg(long, value_delimiter = ',', default_value = "none,streamed,final")]
     cutoffs: Vec<String>,
     /// The time from a report to its cutoff
     #[arg(long, default_value_t = 10)]

@@ -12,7 +12,8 @@ use tideline_search::{PilotSettings, Settings};
 use crate::cluster::{Cluster, Packet};
 
 const SEARCHES: usize = 120;
-const ALWAYS: PilotSettings = PilotSettings { least_nodes: 2, least_bytes_a_node: 1, percent_when_idle: 100 };
+const ALWAYS: PilotSettings =
+    PilotSettings { is_on: true, least_nodes: 2, least_bytes_a_node: 1, percent_when_idle: 100 };
 
 /// It waits for the shards to be stored, and their sizes reported.
 async fn start(pilots: PilotSettings) -> Cluster {
@@ -42,12 +43,14 @@ async fn requests_with_cutoffs(pilots: PilotSettings) -> [u32; 2] {
 }
 
 #[tokio::test(start_paused = true)]
-async fn vectors_sums_and_guessed_texts_follow_pilots_but_not_on_idle_or_small_nodes() {
+async fn vectors_sums_and_guessed_texts_follow_pilots_but_not_by_default_or_on_idle_or_small_nodes() {
     assert!(requests_with_cutoffs(ALWAYS).await.iter().all(|&count| count > 20));
-    let least_bytes_a_node = Settings::default().pilots.least_bytes_a_node;
-    for pilots in
-        [PilotSettings { percent_when_idle: 0, ..ALWAYS }, PilotSettings { least_bytes_a_node, ..ALWAYS }]
-    {
+    let PilotSettings { is_on, least_bytes_a_node, .. } = Settings::default().pilots;
+    for pilots in [
+        PilotSettings { is_on, ..ALWAYS },
+        PilotSettings { percent_when_idle: 0, ..ALWAYS },
+        PilotSettings { least_bytes_a_node, ..ALWAYS },
+    ] {
         assert_eq!(requests_with_cutoffs(pilots).await, [0, 0]);
     }
 }
