@@ -21,7 +21,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Many matters, a stage at a time](many-matters-by-stages.md): the profile, tallies in runs, a sieve, and the figures of closing and a second site.
 - [The CPU of the default mix](cpu-of-the-default-mix.md): a profile, too many threads, the price of HTTP/2, and why the benchmark did not rise.
 - [Early cutoffs](early-cutoffs.md): what the nodes have scanned predicts a cutoff for any k, and vectors are read last.
-- [Pilots](pilots.md): a few nodes scan first, one guess for all, and what a second wait costs.
+- [Pilots](pilots.md): a few nodes scan first, one guess for all, and why the second wait keeps them off.
 - [A keyword search in one round](one-round.md): guessed statistics, their bound, and why beginning early gains little under writes.
 - [Hubs and epochs](hubs-and-epochs.md): half the packets saved only a fifth of the CPU.
 - [Nodes that lag](nodes-that-lag.md): why a sudden fall made searches late, hedges in an overload, and two cures that lost.

@@ -1,6 +1,7 @@
 # Pilots
 
-**A few nodes scan first, and the others get their cutoff with the request. That leaves 0.86 of a full node's CPU, and costs a search one more wait.**
+**A few nodes scan first, and the others get their cutoff with the request. That leaves 0.86 of a full node's CPU, and costs a search one more wait.
+On a real cluster the wait cost more than the CPU was worth, so they are [off](#why-they-are-off).**
 
 ## The problem
 
@@ -52,6 +53,19 @@ These are shards that scanned again for each search, on 36 real nodes of 8,000 d
 | No pilots: each node's own guess | 0.06 | 0.19 | 0.64 | 1.41 |
 | Pilots, no margin | 0.29 | 0.36 | 1.04 | 1.97 |
 | **Pilots, two deviations** | **0.03** | **0.04** | **0.18** | **0.26** |
+
+## Why they are off
+
+[48 machines](pilots-on-48-machines.md) had a quarter of the goal's documents each, on hosts that took up to half of some machines' time.
+
+- **No gain showed.** The highest rates with and without pilots overlapped, while the median was 60 to 100 ms higher with them. The slowest machines and the latency goal set the rate, and the other nodes had CPU to spare.
+- **One build collapsed.** It also had [rarer passes on contended cores](bursts-of-deep-searches.md). With pilots it held 895 and 637 searches a second, and refused more while a third of the cores were busy. Without them it held 1,695.
+  We suspect that a search was held in both waves, and that admission took those waits for an overload. We did not trace it.
+
+Our first answer was to give pilots only to collections of 12 GiB a node. But that would have turned them on just where no real cluster had run them, and where passes take longer still. So `PilotSettings::is_on` is false.
+The played pilots of `one_of_many` could show neither fault: they have no admission, no slow machines and no network.
+
+The next trial should have nodes of the full size, which one replica would fit on those disks. It should also try pilots only for keywords and matters, which gain the most and are seldom held.
 
 ## What was considered and not built
 
