@@ -22,6 +22,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [The CPU of the default mix](cpu-of-the-default-mix.md): a profile, too many threads, the price of HTTP/2, and why the benchmark did not rise.
 - [Early cutoffs](early-cutoffs.md): what the nodes have scanned predicts a cutoff for any k, and vectors are read last.
 - [Pilots](pilots.md): a few nodes scan first, one guess for all, and why the second wait keeps them off.
+- [Speed beside 0.9.0](speed-beside-0-9.md): copies, bursts and the mix on a quiet machine, and the targets that were missed.
 - [A keyword search in one round](one-round.md): guessed statistics, their bound, and why beginning early gains little under writes.
 - [Hubs and epochs](hubs-and-epochs.md): half the packets saved only a fifth of the CPU.
 - [Nodes that lag](nodes-that-lag.md): why a sudden fall made searches late, hedges in an overload, and two cures that lost.

@@ -1,7 +1,7 @@
 # Bursts of deep searches
 
 When other threads or nodes want the same cores, a crowd's passes now become rarer, and whole rows are multiplied with AMX.
-Three nodes on four cores then hold about 1.25 times the rate, where the target was 1.8, but nothing is gained if one user among many sends the bursts.
+A trial then held about 1.25 times the rate on three nodes, where the target was 1.8. **[On a quiet machine with AVX2](speed-beside-0-9.md), bursts gained nothing,** and small searches a tenth.
 The loss of 0.9.0 beside 0.8.0 that led to this showed only faintly, and its cause is not proven.
 
 All figures are from `benchmarks/open_loops.py`, with 200,000 vectors of the shape `embedding` in three shards, which have no basis. The files were in memory. The builds had no link-time optimisation, and steps lasted 7 s.

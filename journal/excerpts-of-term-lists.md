@@ -24,6 +24,9 @@ A node's CPU in ms for 50 hits of 100 KB of real text. The machine was very busy
 
 Whole texts still travelled to the coordinator then. [Now the shards cut the excerpts](remembered-matches.md).
 
+Tokens are sifted by how they begin before any of that. Two bytes were too few, since 500 terms have half of all pairs of letters. With three, the excerpts of 500 terms cost 1.0 to 1.2 times those of 50,
+where they had cost 2.1 to 2.3 times. That is three runs in turn, with 50 texts of 20 KB of random words, on a busy Xeon (Emerald Rapids). The earlier build had no link-time optimisation, so only the ratios compare.
+
 ## The passage
 
 Highlights stay as they were. Beside them, `highlight/focus.rs` follows each `W/n` and `PRE/n` as chains of phrases, one for each order of
