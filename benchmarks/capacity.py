@@ -16,12 +16,12 @@ from dataclasses import dataclass
 MESSAGES_MS = 0.15
 # Its CPU for a top 10 when passes are full: once, and for each million documents. True is for a filter on one matter.
 SCAN_MS = {
-    ("text", False): (0.10, 0.093),
-    ("text", True): (0.06, 0.029),
-    ("vector", False): (0.22, 0.57),
-    ("vector", True): (0.22, 0.11),
-    ("sum", False): (0.37, 1.09),
-    ("sum", True): (0.37, 0.19),
+    ("text", False): (0.14, 0.16),
+    ("text", True): (0.11, 0.036),
+    ("vector", False): (0.48, 0.67),
+    ("vector", True): (0.31, 0.155),
+    ("sum", False): (0.48, 1.15),
+    ("sum", True): (0.62, 0.145),
 }
 # The share of a vector search's time which each further vector of a document takes again.
 SWEEP_SHARE = 0.56
@@ -100,6 +100,7 @@ def parse_options() -> argparse.Namespace:
         type=float,
         help="of a searched matter, if each has a collection; by default they share one",
     )
+    parser.add_argument("--slower", type=float, default=1, help="times the CPU; crowded Zen 4 machines took 1.6")
     parser.add_argument("--stolen", type=float, default=6, help="percent of the cores that virtual machines lose")
     parser.add_argument("--lost-nodes", type=int, default=1, help="that may fail at this rate; a zone has a third")
     return parser.parse_args()
@@ -116,6 +117,7 @@ def main() -> None:
     else:
         matter_ms = nodes * mix.node_ms(options.documents, nodes, is_filtered=True)
     search_ms = in_matter * matter_ms + (1 - in_matter) * nodes * mix.node_ms(options.documents, nodes, False)
+    search_ms *= options.slower
 
     peak_ms, writing_ms = search_ms * BURST / (1 + BACKLOG_SECONDS), options.writes * WRITE_MS
     usable = 1 - NETWORK_SHARE - WAITING_SHARE - options.stolen / 100

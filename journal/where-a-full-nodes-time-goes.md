@@ -1,7 +1,7 @@
 # Where a full node's time goes
 
 A node of the target has four cores and 5 million documents. With release 0.9.0 a search of the mix took 2.3 to 2.7 ms of its CPU with VNNI, which is four times the limit, and it held 1,350 searches a second.
-Its cores were computing, so each must be given less to do, and the slowest searches were those with a vector that came in a burst.
+Its cores were computing, so each must be given less to do, and the slowest searches were those with a vector that came in a burst. [Afterwards](#afterwards) a search took about 0.85 of that.
 
 ## Method
 
@@ -52,6 +52,49 @@ This is an open loop with VNNI, in three steps of 20 s, beside four writes a sec
 
 **Why the last were last:** 814 of the slowest 816 were due in the one second of five that has 1.5 times the rate. A search in one matter waited as long as one of everything, so it is the queue and not their own work.
 At 1,500 a second the node no longer caught up between bursts, and the p99 was 1,227, 1,318 and 3,517 ms.
+
+## Afterwards
+
+The program is 693c4ed9, with wide slices and cheaper visits. Pilots are off in the product, since they [lost on real machines](pilots-on-48-machines.md). The machine was slower now than above, and the last runs shared their cores with tests.
+So **compare shares, and not times.** 0.9.0 took turns only with pilots, which in turn alternated with their absence in one process.
+
+| µs for a search of the mix | VNNI | AVX2 | VNNI, with pilots |
+|---|---|---|---|
+| The dense kernel, with transposing and fetching | 832 | 2,030 | 917 |
+| Pairs, outliers and `f32` rows | 217 | 319 | 252 |
+| Work for each search and slice | 159 | 127 | 127 |
+| Keywords: scoring, lists, statistics | 328 | 286 | 266 |
+| A sum's texts | 129 | 137 | 111 |
+| Scouting | 49 | 50 | 3 |
+| Rotating the query | 99 | 120 | 118 |
+| The visit | 278 | 281 | 262 |
+| **All** | **2,090** | **3,350** | **2,060,** in a slower minute |
+
+| CPU ms, each a step of 6 to 10 s | VNNI | AVX2 | AMX |
+|---|---|---|---|
+| In turn: 0.9.0; with pilots; 0.9.0 | 2.86; 1.84; 2.91 | 4.59; 3.33; 5.18 | 2.43; 1.60; 2.39 |
+| An earlier pair, two steps each: 0.9.0; with pilots | | 5.01, 4.77; 4.02, 3.91 | |
+| Without pilots, in turn with the next row | 2.30, 1.86, 2.11 | 3.73, 3.03, 3.31 | 2.20, 1.68, 1.43 |
+| With pilots | 1.57, 1.37, 1.71 | 2.50, 2.52, 3.09 | 1.57, 1.19 |
+
+So pilots leave 0.64 of 0.9.0's CPU with VNNI, 0.68 to 0.81 with AVX2, and 0.66 with AMX. Without them it is about 0.85 with VNNI and 0.9 with AVX2. That is one ratio divided by another, and may be 0.15 off.
+That is fewer runs than the three pairs that we meant to make. Our script gave 0.9.0 a folder that the new program had raised to version 8, and it waited there until little time was left.
+
+| p99 ms at 1,500 a second, VNNI, steps of 20 s | |
+|---|---|
+| 0.9.0, 4 writes a second | 3,524, 4,628, 11,016 |
+| With pilots, just afterwards | 783, 648, 444 |
+| With pilots and 40 writes a second, beside the tests | 4,966, 3,607 |
+| Without pilots, 4 writes, beside the tests | 2,375, 2,150, and then the node refused searches |
+
+In the last row the node got under three of its four cores, at 2.0 ms a search, so it says little. **No run showed 1,800 a second, or 1,500 without pilots.**
+With pilots the typical search took 204 ms, and three quarters of the slowest 1% were weighted sums, in or just after a burst. Keywords took 78 ms, since they too wait for pilots.
+
+### What stands in the way
+
+- **The dense kernel** is 40% with VNNI and 60% with AVX2, and takes about twice its limit. It hardly changed.
+- **The late cutoff** still costs a seventh to a quarter, and its cure needs a second wait that admission and the passes tolerate.
+- **Bursts** of 1.5 times the rate must fit into the second.
 
 ## A wrong first table
 
