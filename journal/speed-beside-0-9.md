@@ -23,6 +23,9 @@ The third column is `693c4ed9` without the rule that makes passes rarer on conte
 Rarer passes were meant for bursts, and do nothing for them here. They stay because small searches and the mix held 2 to 19% more with them, in all six pairs. Their price is latency near the highest rate:
 at its own, `small` had a median of 43 to 53 ms, where 0.9.0 had 22 to 32.
 
+On [48 machines](pilots-on-48-machines.md) whose hosts took some of their cores, the build with rarer passes queued for 91 ms where 0.9.0 had for 39, and missed more searches. Its hosts were worse too, so that proves nothing.
+But there every search waits for the node that has lost the most. So a cluster of over 32 nodes keeps the passes of 0.9.0. That came after the last run, and no real cluster has been timed with it.
+
 ## A full node with AVX2
 
 `one_of_many` had 5 million documents, four cores and 512 searches in flight. Each figure is the median of three steps of 10 s. The new program had pilots, which have since been [turned off](pilots.md#why-they-are-off).

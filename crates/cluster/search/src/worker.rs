@@ -486,13 +486,13 @@ impl LeafTask {
 
     /// The basis and the share are read off what is really scanned, not echoed from the request.
     async fn scan_together(&self, members: &[Member], query: &ShardQuery) -> Result<()> {
-        let Worker { engine, settings, .. } = &*self.worker;
+        let settings = &self.worker.settings;
         let views: Vec<View> = members.iter().map(|member| member.view.clone()).collect();
         let rows = views.iter().map(View::rows).sum::<u64>();
         let _hits = self.room.hold(HIT_BYTES * rows.min(query.limit.into()) as usize)?;
         let is_guessed = self.ask.scoring.as_ref().is_some_and(Scoring::is_guess);
         let advisor = self.advisor(rows);
-        let engine = engine.clone().within(self.room.clone());
+        let engine = self.engine();
         let (results, counts) = engine.search_counting(views, query.clone(), advisor, is_guessed).await?;
         let guess = |counts| Guess { statistics: query.statistics.clone(), counts };
         let mut guesses = counts.into_iter().map(guess);
@@ -516,6 +516,11 @@ impl LeafTask {
         }
         self.channel.send_all(replies, settings.page_hits);
         Ok(())
+    }
+
+    fn engine(&self) -> Engine {
+        let is_large = !self.worker.log.router().grid().nodes().is_empty();
+        self.worker.engine.clone().within(self.room.clone()).in_large_cluster(is_large)
     }
 
     /// For a scan of so many rows.

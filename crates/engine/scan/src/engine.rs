@@ -62,6 +62,12 @@ impl Engine {
         Self { room, ..self }
     }
 
+    /// The same engine, for a node that may be one of a large cluster. See [`Settings::saves_scarce_cores`].
+    pub fn in_large_cluster(mut self, is_large: bool) -> Self {
+        self.settings.saves_scarce_cores &= !is_large;
+        self
+    }
+
     pub fn slice_rows(&self) -> u32 {
         self.settings.slice_rows
     }

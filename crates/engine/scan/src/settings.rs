@@ -28,6 +28,9 @@ pub struct Settings {
     pub most_unswept_rows: u32,
     /// The longest that a vector search on a busy node waits for others to share its pass.
     pub longest_hold: Duration,
+    /// Whether a node that lacks cores makes its passes rarer. In a large cluster it mustn't, since every search waits
+    /// for its slowest node.
+    pub saves_scarce_cores: bool,
 }
 
 impl Default for Settings {
@@ -58,6 +61,7 @@ impl Settings {
             few_similar: 4,
             most_unswept_rows: 0,
             longest_hold: LONGEST_HOLD,
+            saves_scarce_cores: true,
         }
     }
 

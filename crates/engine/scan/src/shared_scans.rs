@@ -134,9 +134,11 @@ impl SharedScans {
             waiting.push(Waiter { id, place, slices: slices as u32, user });
             fewest_waiting = fewest_waiting.min(waiting.len());
         }
+        let saves_cores = job.settings.saves_scarce_cores;
         self.members.insert(id, Member { job, lacks: vec![true; slices], lacking: slices, cursor: 0 });
         *self.members_by_user.entry(user).or_default() += 1;
-        self.timetable.note_cores(Some(cores).filter(|_| !is_dominated(&self.members_by_user)), now);
+        let cores = Some(cores).filter(|_| saves_cores && !is_dominated(&self.members_by_user));
+        self.timetable.note_cores(cores, now);
         let departure = self.timetable.departure(self.members.len(), now);
         if departure <= now || fewest_waiting >= MAX_QUERIES_PER_SWEEP {
             self.held_until = now;

@@ -60,15 +60,9 @@ impl LeafTask {
             }
             Task::Chain if view.is_chain_in_memory() => encode(&view.chain()?),
             Task::Chain => encode(&worker.env.compute(0, move || view.chain()).await?),
-            Task::Salvage(query) => encode(
-                &past::scan_remains(
-                    &worker.env,
-                    &worker.engine.clone().within(self.room.clone()),
-                    view,
-                    query.clone(),
-                )
-                .await?,
-            ),
+            Task::Salvage(query) => {
+                encode(&past::scan_remains(&worker.env, &self.engine(), view, query.clone()).await?)
+            }
             Task::Fetch(_) | Task::Excerpts(..) | Task::Groups(_) | Task::BestPassages(_) => {
                 self.read_hits(view, part.ids.clone(), task).await?
             }

@@ -73,7 +73,7 @@ impl LeafTask {
         let views = Vec::from_iter(groups.iter().flat_map(|group| &group.views).cloned());
         let rows = views.iter().map(View::rows).sum::<u64>();
         let _hits = self.room.hold(HIT_BYTES * rows.min(query.limit.into()) as usize)?;
-        let engine = self.worker.engine.clone().within(self.room.clone());
+        let engine = self.engine();
         let mut results = engine.search_together(views, query.clone(), self.advisor(rows)).await?.into_iter();
         self.report_times();
         let (page, mut replies) = (self.worker.settings.page_hits, Vec::new());
@@ -89,7 +89,7 @@ impl LeafTask {
 
     /// A scan's error doesn't say whose the damage is. This tries each shard alone, and refuses the groups of those that fail.
     async fn intact<'a>(&self, groups: Vec<Group<'a>>, query: &ShardQuery) -> Vec<Group<'a>> {
-        let (engine, mut intact) = (self.worker.engine.clone().within(self.room.clone()), Vec::new());
+        let (engine, mut intact) = (self.engine(), Vec::new());
         'groups: for group in groups {
             for (shard, view) in group.part.group.iter().zip(&group.views) {
                 if let Err(error) = engine.search(view.clone(), query.clone(), Arc::new(NoAdvice)).await {
