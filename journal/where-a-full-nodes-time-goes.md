@@ -77,7 +77,7 @@ So **compare shares, and not times.** 0.9.0 took turns only with pilots, which i
 | Without pilots, in turn with the next row | 2.30, 1.86, 2.11 | 3.73, 3.03, 3.31 | 2.20, 1.68, 1.43 |
 | With pilots | 1.57, 1.37, 1.71 | 2.50, 2.52, 3.09 | 1.57, 1.19 |
 
-So pilots leave 0.64 of 0.9.0's CPU with VNNI, 0.68 to 0.81 with AVX2, and 0.66 with AMX. Without them it is about 0.85 with VNNI and 0.9 with AVX2. That is one ratio divided by another, and may be 0.15 off.
+So pilots leave 0.64 of 0.9.0's CPU with VNNI, 0.68 to 0.81 with AVX2, and 0.66 with AMX.
 That is fewer runs than the three pairs that we meant to make. Our script gave 0.9.0 a folder that the new program had raised to version 8, and it waited there until little time was left.
 
 | p99 ms at 1,500 a second, VNNI, steps of 20 s | |
@@ -87,8 +87,26 @@ That is fewer runs than the three pairs that we meant to make. Our script gave 0
 | With pilots and 40 writes a second, beside the tests | 4,966, 3,607 |
 | Without pilots, 4 writes, beside the tests | 2,375, 2,150, and then the node refused searches |
 
-In the last row the node got under three of its four cores, at 2.0 ms a search, so it says little. **No run showed 1,800 a second, or 1,500 without pilots.**
+In the last row the node got under three of its four cores, at 2.0 ms a search, so it says little.
 With pilots the typical search took 204 ms, and three quarters of the slowest 1% were weighted sums, in or just after a burst. Keywords took 78 ms, since they too wait for pilots.
+
+### Without pilots, on a quieter machine
+
+Later nothing else ran but up to four such nodes, on cores of their own. Each CPU figure is the mean of two steps of 6 s with 512 searches in flight, and the programs took turns.
+
+| CPU ms a search | 0.9.0 | 693c4ed9 | ratio | target |
+|---|---|---|---|---|
+| VNNI | 2.20, 2.22, 2.01 | **2.00, 1.81, 1.70** | 0.91, 0.81, 0.84 | 2.0 ms, where 0.9.0 was taken to need 2.7, so 0.74 |
+| AVX2 | 3.72, 3.13, 3.10 | 3.14, 2.79, 2.89 | 0.84, 0.89, 0.93 | 0.75 |
+
+In the open loop the two ran side by side, with VNNI and four writes a second, in three steps of 15 s. No higher rate was measured.
+
+| p99 ms | 0.9.0 | 693c4ed9 |
+|---|---|---|
+| 1,500 a second | 759, 1,230, 6,034 | 579, 545, 882 |
+| 1,800 a second | 5,496, 3,150, 2,799 | **818, 755, 704** |
+
+So this node meets the targets of 2.0 ms and 1,800 a second, partly because its processor is faster than the one for which they were set. It misses both ratios.
 
 ### What stands in the way
 
