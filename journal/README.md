@@ -134,6 +134,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Where the time goes](where-the-time-goes.md): a load and its searches on 99 machines, beside the hardware's limits.
 - [Where a full node's time goes](where-a-full-nodes-time-goes.md): four cores and 5 million documents, by cause and beside the limit.
 - [Pilots on 48 machines](pilots-on-48-machines.md): the new program and 0.9.0 in turn on the same files, and machines that fail.
+- [Limits on 33 machines](limits-on-33-machines.md): a split, a load, a dead node, floods and faults at 70% of the highest rate, on files beyond memory.
 - [A day of review on thirty machines](a-day-on-thirty-machines.md): one collection, and one for each matter.
 - [Losing a machine](losing-a-machine.md): five causes of a slow tail under faults, chains of relief, rehearsals, shares for a starved node, and cures that lost.
 - [400 machines](many-machines.md): the log, threads and packets, two large runs, what went wrong in them, and seven predictions.

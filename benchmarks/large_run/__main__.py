@@ -15,6 +15,15 @@ To try a power cut, cut the power during a `steady`, and then run `start` and `r
 To compare two programs on the same data, load with the older, and run `stop keep` once the merges have ended. Then give
 each its turns, and run `stop rewind` after each. That takes the whole cluster back to what was kept, its version
 included. Give `stop` a run of its own, since no machine waits for the others.
+
+The trials are meant for a --rate that is 70% of the highest, and each begins with a quiet window:
+    split             the collection is allowed to split by itself, which it does if its shards are large enough
+    bulk, bulk-slow   the second generator loads another collection; in the latter, one machine is slowed throughout
+    dead              a machine is killed, and stays dead
+    over              the rate rises to 1.1 times the highest
+    deep, batches     one user keeps 600 of them in flight
+
+For files that are well beyond memory, give every run --memory-gib, and run `ballast` once after the load.
 """
 
 import argparse
@@ -25,7 +34,7 @@ import report
 import times
 from generator import Generator
 from machine import Machine
-from plan import FAULTS, VICTIMS, Plan
+from plan import FAULTS, TRIALS, VICTIMS, Plan
 
 PROGRAMS = Path(__file__).resolve().parents[2] / "target/release"
 STEPS = [
@@ -41,7 +50,7 @@ STEPS = [
     "no-cutoffs",
     "read-back",
 ]
-OTHER_STEPS = ["highest", "saturated", "stop", "keep", "rewind"]
+OTHER_STEPS = ["highest", "saturated", "stop", "keep", "rewind", "ballast", *TRIALS]
 
 
 def add_run_options(parser):
@@ -62,10 +71,12 @@ def add_run_options(parser):
     parser.add_argument("--clients", type=int, default=600, help="of `saturated`")
     parser.add_argument("--checks", type=int, default=200, help="answers to keep of each phase")
     parser.add_argument("--threads", type=int, help="of a node; by default its share of the machine's cores")
+    parser.add_argument("--memory-gib", type=float, help="of a machine with shards; by default what is available")
     parser.add_argument("--cores", type=int, default=4, help="of a machine, to divide the rate by")
     parser.add_argument("--steady-seconds", type=int, default=300)
     parser.add_argument("--step-seconds", type=int, default=10, help="of `saturated`, and each rate of `highest`")
     parser.add_argument("--short-seconds", type=int, default=30, help="of each phase but `steady` and `faults`")
+    parser.add_argument("--trial-seconds", type=int, default=60, help="of each trial, after its quiet window")
     parser.add_argument("--merge-seconds", type=int, default=150, help="the longest wait for merges after the load")
     parser.add_argument("--copy-seconds", type=int, default=50, help="for the emptied machine's copy")
     parser.add_argument("--restart-seconds", type=int, default=20, help="for all nodes to start without cutoffs")
@@ -83,7 +94,7 @@ def parse_options():
     prepare.add_argument("--folder", type=Path, required=True)
     prepare.add_argument("--voters", nargs="+", required=True, help="they coordinate, and the first five also vote")
     prepare.add_argument("--machines", nargs="+", required=True)
-    prepare.add_argument("--generators", nargs="+", required=True, help="`flood` and `twice` need a second")
+    prepare.add_argument("--generators", nargs="+", required=True, help="a second sends all but the usual traffic")
     prepare.add_argument("--shards", type=int, default=400)
     prepare.add_argument("--nodes-each", type=int, default=1)
     prepare.add_argument("--first-port", type=int, default=7700)
@@ -101,6 +112,8 @@ def parse_options():
     options, others = parser.parse_known_args()
     if others and options.command != "rehearse":
         parser.error(f"unknown arguments: {' '.join(others)}")
+    if "ballast" in others:
+        parser.error("a rehearsal can't have ballast, since each host would take this machine's memory")
     return options, others
 
 

@@ -19,10 +19,11 @@ class Api:
         """The variables with which Tideline's programs reach the same cluster."""
         return {"TIDELINE_KEY": self.key, "TIDELINE_CA": str(self.authority)}
 
-    def request(self, url: str, body: object = None, method: str | None = None) -> str | None:
+    def request(self, url: str, body: object = None, method: str | None = None, user: str | None = None) -> str | None:
         """The answer's text, or None if there was none or it was an error."""
-        data = None if body is None else json.dumps(body).encode()
+        data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         headers = {"Authorization": f"Bearer {self.key}", "Content-Type": "application/json"}
+        headers |= {"Tideline-User": user} if user else {}
         try:
             with self.opener.open(urllib.request.Request(url, data, headers, method=method), timeout=10) as answer:
                 return str(answer.read().decode())

@@ -2,6 +2,7 @@
 
 import json
 import lzma
+import os
 import re
 import subprocess
 import time
@@ -9,13 +10,17 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 
+import batches
 from host import Host, wait_for
-from plan import LEAD_IN_SECONDS, sleep_until, timetable
+from plan import LEAD_IN_SECONDS, TRIALS, sleep_until, timetable
 
 USERS = 6000
 # Twice this passes before a request to a silent machine is sent to another.
 HEALTH_CHECK_MS = 200
 FLOOD_IN_FLIGHT = 300
+GREEDY_IN_FLIGHT = 600
+# This takes a rate from 70% of the highest to 110%.
+OVERLOAD_FACTOR = 1.1 / 0.7
 # A node checkpoints 20 s after a write at the latest, and begins its last merges 5 s after that.
 LAST_MERGES_BEGIN_SECONDS = 27
 # The merges are over once nineteen nodes in twenty use less than this.
@@ -114,6 +119,8 @@ class Generator(Host):
             sleep_until(phase.begins)
             self.note(phase.name)
             senders.append(self.send_usual(phase) if self.is_first else self.send_extra(phase))
+            if self.is_first and phase.name == "split":
+                self.split(phase)
         for sender in filter(None, senders):
             sender.wait()
 
@@ -124,6 +131,8 @@ class Generator(Host):
         return ["--writes", self.options.writes, "--checks", 0 if name == "warm-up" else self.options.checks]
 
     def send_extra(self, phase):
+        if phase.name in TRIALS:
+            return self.send_trial(phase)
         seconds = phase.seconds - LEAD_IN_SECONDS
         sleep_until(phase.begins + LEAD_IN_SECONDS)
         if phase.name == "flood":
@@ -132,10 +141,48 @@ class Generator(Host):
             return self.hold_rate("twice-extra", seconds, "--writes", 0, "--checks", 0)
         return None
 
-    def hold_rate(self, name, seconds, *arguments):
-        return self.send(
-            name, "--rate", self.options.rate, "--seconds", seconds, "--record", self.out / name, *arguments
-        )
+    def send_trial(self, phase):
+        name, seconds = f"{phase.name}-extra", self.options.trial_seconds
+        sleep_until(phase.trial_time())
+        if phase.name == "deep":
+            return self.send(name, "--clients", GREEDY_IN_FLIGHT, "--greedy", "deep", "--seconds", seconds)
+        if phase.name == "over":
+            return self.hold_rate(name, seconds, "--writes", 0, "--checks", 0, factor=OVERLOAD_FACTOR - 1)
+        if phase.name == "batches":
+            urls = [f"{url}/v1/collections/{self.collection()}/searches" for url in self.urls]
+            self.note(f"batches: {dict(batches.flood(self.api, urls, GREEDY_IN_FLIGHT, time.time() + seconds))}")
+        if phase.name in ("bulk", "bulk-slow"):
+            self.load_beside(f"{self.options.name}-{phase.name}", until=time.time() + seconds)
+        return None
+
+    def load_beside(self, collection, until):
+        """The load is cut short and dropped, so that the next trial finds the same data."""
+        url = f"{self.urls[0]}/v1/collections/{collection}"
+        count = max(1, len(os.sched_getaffinity(0)) // 2)
+        layout = ["--shards", 4 * len(self.urls), "--replicas", 3]
+        loaders = [
+            self.bench(self.urls, *layout, "--load-only", f"{it}/{count}", collection=collection) for it in range(count)
+        ]
+        while time.time() < until:
+            sleep_until(min(until, time.time() + 10))
+            self.note(f"{self.api.ask(f'{url}/search', {'k': 1, 'count': True}).get('count')} documents in bulk")
+        for loader in loaders:
+            loader.terminate()
+            loader.wait()
+        wait_for(lambda: self.api.request(url, method="DELETE") is not None or self.api.request(url) is None)
+
+    def split(self, phase):
+        url = f"{self.urls[0]}/v1/collections/{self.collection()}"
+        sleep_until(phase.trial_time())
+        self.api.request(f"{url}/shards", {"shards": self.plan.shards, "automatic": True}, "PUT")
+        while time.time() < phase.begins + phase.seconds - 5:
+            time.sleep(5)
+            found = self.api.ask(url)
+            self.note(f"{found.get('shards')} shards, split: {found.get('split')}")
+
+    def hold_rate(self, name, seconds, *arguments, factor=1):
+        rate = self.options.rate * factor
+        return self.send(name, "--rate", rate, "--seconds", seconds, "--record", self.out / name, *arguments)
 
     def send(self, name, *arguments):
         """Each phase of each run has searches of its own."""

@@ -37,9 +37,10 @@ class Host:
         with open(self.out / "events.txt", "a") as events:
             print(f"{time.time():.2f}", event, file=events)
 
-    def bench(self, urls, *arguments, **popen_options):
+    def bench(self, urls, *arguments, collection=None, **popen_options):
         options = self.options
-        corpus = ["--documents", options.documents, "--shape", options.shape, "--collection", self.collection()]
+        corpus = ["--documents", options.documents, "--shape", options.shape]
+        corpus += ["--collection", collection or self.collection()]
         command = [options.generator, "bench", "--url", ",".join(urls), *corpus, *arguments]
         return subprocess.Popen(list(map(str, command)), env=os.environ | self.api.environment(), **popen_options)
 

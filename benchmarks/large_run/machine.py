@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,6 +20,13 @@ LOAD_TRIES = 3
 # A slowed machine's nodes run for a quarter of each period.
 SLOW_PERIOD_SECONDS = 0.04
 LOG_BYTES_KEPT = 600_000
+METRICS_EVERY_SECONDS = 2
+# The ballast leaves this much for these scripts and the kernel's buffers, beside the nodes' limit.
+SPARE_BYTES = 256 << 20
+
+
+def available_bytes() -> int:
+    return 1024 * int(re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[1])
 
 
 def link_or_copy(source: str, target: str) -> None:
@@ -86,11 +94,14 @@ class Machine(Host):
 
     def run(self):
         steps = self.options.steps
+        threading.Thread(target=self.follow_metrics, daemon=True).start()
         if "start" in steps:
             self.start()
             self.await_ready()
         if "load" in steps:
             self.load()
+        if "ballast" in steps and self.shards:
+            self.take_ballast()
         if timetable(self.options, 0):
             for phase in timetable(self.options, self.await_beginning(self.nodes[0].url)):
                 self.take_part(phase)
@@ -105,12 +116,24 @@ class Machine(Host):
 
     def start(self, *flags):
         threads = self.options.threads or max(1, len(os.sched_getaffinity(0)) // len(self.nodes))
-        # What is available leaves out a file in /dev/shm, with which a run can take memory from the nodes.
-        memory_kb = int(re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[1])
-        os.environ["TIDELINE_MEMORY_LIMIT"] = str(memory_kb * 1024 // len(self.nodes))
+        os.environ["TIDELINE_MEMORY_LIMIT"] = str(self.memory_bytes() // len(self.nodes))
         for node in self.nodes:
             node.start(self.options.program, ["--threads", threads, *flags])
         self.note("started")
+
+    def memory_bytes(self):
+        gib = self.options.memory_gib
+        return int(gib * 2**30) if gib and self.shards else available_bytes()
+
+    def take_ballast(self):
+        """Holds the memory beyond the nodes' limit, which would cache their files. It needs root, and no swap."""
+        folder = self.options.data / "ballast"
+        folder.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=100%", "ballast", folder], check=True)
+        *_, heap_pages = self.node_usage()
+        size = available_bytes() + heap_pages * os.sysconf("SC_PAGE_SIZE") - self.memory_bytes() - SPARE_BYTES
+        subprocess.run(["fallocate", "-l", str(size), folder / "file"], check=True)
+        self.note(f"{size >> 20} MiB of ballast")
 
     def await_ready(self, until=float("inf")):
         def is_ready():
@@ -160,6 +183,10 @@ class Machine(Host):
             self.kill()
             self.start("--lose-cutoffs")
             self.await_ready(until=phase.begins + phase.seconds)
+        if phase.name in ("dead", "bulk-slow") and self.options.host == self.plan.victims()["slowed"]:
+            sleep_until(phase.trial_time())
+            self.note(f"the victim of {phase.name}")
+            (self.killed if phase.name == "dead" else self.slowed)(phase.begins + phase.seconds)
         sleep_until(phase.begins + phase.seconds)
         self.save_metrics(phase.name)
 
@@ -225,7 +252,22 @@ class Machine(Host):
                 counters = [line for line in lines if not line.startswith("#") and "{" not in line]
                 file.writelines(f"{phase} {node.name} {line}\n" for line in counters)
 
+    def follow_metrics(self):
+        """A line for each node and moment, with the metrics that have changed."""
+        known = {node.name: set() for node in self.nodes}
+        with open(self.out / "changes.txt", "a", buffering=1) as file:
+            while True:
+                for node in self.nodes:
+                    lines = (self.api.request(f"{node.url}/metrics") or "").splitlines()
+                    lines = {line for line in lines if not line.startswith("#") and "_bucket{" not in line}
+                    print(f"{time.time():.1f}", node.name, *sorted(lines - known[node.name]), sep="\t", file=file)
+                    known[node.name] = lines
+                time.sleep(METRICS_EVERY_SECONDS - time.time() % METRICS_EVERY_SECONDS)
+
     def save_logs(self):
+        if (changes := self.out / "changes.txt").exists():
+            changes.with_suffix(".txt.xz").write_bytes(lzma.compress(changes.read_bytes(), preset=1))
+            changes.unlink()
         for node in self.nodes:
             log = (node.home / "log").read_bytes()
             if len(log) > LOG_BYTES_KEPT:

@@ -19,6 +19,10 @@ FAULT_SLOTS = [
 FAULT_SLOT_SECONDS = 2 * FAULT_SECONDS
 # Each phase begins with the usual traffic alone. This is a whole number of its cycles of bursts.
 LEAD_IN_SECONDS = 10
+# Each of these begins with a quiet window, since machines differ too much from one minute to the next for any other
+# comparison. It then lasts for `--trial-seconds`.
+TRIALS = ["split", "bulk", "bulk-slow", "dead", "over", "deep", "batches"]
+QUIET_SECONDS = 20
 # After a phase, the generator asks which writes each sampled answer's snapshot holds.
 GAP_SECONDS = 10
 # The first is the one that is cut off.
@@ -88,6 +92,9 @@ class Phase:
     begins: float
     seconds: float
 
+    def trial_time(self):
+        return self.begins + QUIET_SECONDS
+
     def fault_time(self, slot):
         return self.begins + LEAD_IN_SECONDS + slot * FAULT_SLOT_SECONDS
 
@@ -109,6 +116,7 @@ def timetable(options, begins):
         "flood": short,
         "twice": short,
         "no-cutoffs": LEAD_IN_SECONDS + short,
+        **dict.fromkeys(TRIALS, QUIET_SECONDS + options.trial_seconds),
     }
     phases = []
     for name in filter(lengths.__contains__, options.steps):

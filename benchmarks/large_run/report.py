@@ -15,7 +15,7 @@ from pathlib import Path
 from statistics import fmean
 
 from host import CPU_COLUMNS
-from plan import FAULT_SLOT_SECONDS, LEAD_IN_SECONDS
+from plan import FAULT_SLOT_SECONDS, LEAD_IN_SECONDS, QUIET_SECONDS, TRIALS
 
 LATE_MS = 1000
 ZONE_GRACE_SECONDS = 3
@@ -136,10 +136,16 @@ def windows(records, phase, searches):
         yield "it stays away", cut + ZONE_GRACE_SECONDS, healed
         yield "it returns", healed, ends
         return
+    if phase["name"] in TRIALS:
+        trial_begins = phase["begins"] + QUIET_SECONDS
+        yield f"before {phase['name']}", begins, trial_begins
+        yield phase["name"], trial_begins, ends
+        return
     skipped = {"flood": LEAD_IN_SECONDS, "twice": LEAD_IN_SECONDS, "no-cutoffs": 2 * LEAD_IN_SECONDS}
     skipped["restarts"] = LEAD_IN_SECONDS
     yield phase["name"], begins + skipped.get(phase["name"], 0), ends
     if phase["name"] == "faults":
+        yield "before faults", begins, phase["begins"] + LEAD_IN_SECONDS
         for unix, fault in records.faults():
             yield fault, unix, ends if fault == "a machine emptied" else unix + FAULT_SLOT_SECONDS
 
