@@ -71,3 +71,17 @@ On a quiet Zen 3 of 32 cores, the guided build took 1,022 s beside one of 0.8.0 
 | 90,000, one client | 280; 247; 279 | 333; 341; 385 | 1.22 | no worse |
 
 Answers were checked only in one further run of each, and all 83 were right. The one load of 900,000 was slower, with 26,700 documents a second against 33,300, and we have not looked into that.
+
+## A quick build for the first try
+
+The README's first command had become a quarter of an hour of waiting. It now uses the profile `quick`, which has 16 units for each crate, no optimisation across crates and no recorded profile.
+We left `--release` as the tuned build, and did not give that a new name, so that packages, the image, the benchmarks and anyone who types the usual command get the fastest program.
+
+Both were built from `f98c6ccd` on a quiet AMD EPYC of 32 cores, once each, and ran `three_nodes.py --shard-documents 30000 --seconds 5 --clients 256` in turn. Each had 42 answers checked first.
+The recorded profile was still that of 0.9.0. The machine waited 7 s for its host in the first run of the release.
+
+| | `--release` | `--profile quick` |
+|---|---|---|
+| The build, seconds | 902 | 280 |
+| The mix, searches a second | 12,003; 14,443; 14,596 | 12,221; 12,591; 12,594 |
+| In one matter | 21,951; 22,768; 22,653 | 19,271; 19,035; 19,495 |
