@@ -75,8 +75,15 @@ def test_patches_that_race_for_the_last_room_in_a_list_lose_no_keyword(cluster, 
     assert taken and set(cases.document("a").attributes["tags"]) == {*FULL[:stored], *taken}
 
 
-@KNOWN_ISSUE
-def test_a_small_patch_loses_no_keyword_to_one_that_fills_its_list_meanwhile(cluster):
+@pytest.mark.parametrize(
+    "fill",
+    [
+        lambda id: {"patch": [{"id": id, "set": {"tags": FULL}}]},
+        lambda id: {"upsert": [{"id": id, "attributes": {"tags": FULL}}]},
+    ],
+    ids=["set", "upsert"],
+)
+def test_a_small_patch_loses_no_keyword_to_one_that_fills_its_list_meanwhile(cluster, fill):
     case = Case(cluster, attributes={"tags": "keywords"})
     cases = cluster.client().collection(case.name)
 
@@ -91,10 +98,10 @@ def test_a_small_patch_loses_no_keyword_to_one_that_fills_its_list_meanwhile(clu
     with ThreadPoolExecutor(17) as pool:
         for id in map(str, range(20)):
             cases.write([{"id": id}])
-            filling = pool.submit(case.ok, "POST", "/write", {"patch": [{"id": id, "set": {"tags": FULL}}]})
+            filling = pool.submit(case.ok, "POST", "/write", fill(id))
             taggers = [pool.submit(tag, id, filling) for _ in range(16)]
             is_tagged_later = max(max(it.result()) for it in taggers) > filling.result()["snapshot"]
-            promise(not is_tagged_later or "privileged" in cases.document(id).attributes["tags"])
+            assert not is_tagged_later or "privileged" in cases.document(id).attributes["tags"]
 
 
 @KNOWN_ISSUE

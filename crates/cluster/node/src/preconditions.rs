@@ -16,7 +16,7 @@ use tideline_model::{
     Presence, Result, Schema, SelfAdmissionQuery, Snapshot, Standing, ValidatedAccessFilter, Write,
 };
 use tideline_replication::Checked;
-use tideline_state::{ClusterState, Collection, IdHashes};
+use tideline_state::{ClusterState, Collection, IdHashes, ListRoom};
 
 use self::list_room::Additions;
 use crate::Node;
@@ -140,16 +140,17 @@ impl<'a> Preconditions<'a> {
             return Err(Error::new(ErrorCode::Conflict, "a purge has overtaken this load"));
         }
         // What `Checked` says must stay true covers the second check too, since that tests the same attributes.
-        let (checked, admitted, room) = futures::join!(
+        let (checked, admitted) = futures::join!(
             self.check_documents(&cluster_state, collection),
-            self.require_none_self_admitted(&cluster_state, collection),
-            Box::pin(self.additions.check(self.node, &cluster_state, collection))
+            self.require_none_self_admitted(&cluster_state, collection)
         );
-        let (checked, (), room) = (checked?, admitted?, room?);
-        Ok(checked.into_iter().chain(room).reduce(|one, other| Checked {
-            at: one.at.min(other.at),
-            attributes: one.attributes.zip(other.attributes).map(|(one, other)| &one | &other),
-        }))
+        checked.and_then(|checked| admitted.map(|()| checked))
+    }
+
+    /// Checks that each list has room for the keywords that the write adds to it.
+    pub async fn check_room(&self, cluster_state: Arc<ClusterState>) -> Result<Option<ListRoom>> {
+        let collection = require_same(&cluster_state, self.collection, self.presumed.iter().copied())?;
+        self.additions.check(self.node, &cluster_state, collection).await
     }
 
     async fn require_none_self_admitted(

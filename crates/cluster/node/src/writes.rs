@@ -312,9 +312,10 @@ impl Node {
             .await?
             .for_person(target.author.and_then(|author| author.by.as_ref()), target.group_grant);
         let check = |cluster_state| preconditions.check(cluster_state).map_err(as_write_error).boxed();
+        let room = |cluster_state| preconditions.check_room(cluster_state).map_err(as_write_error).boxed();
         let last_purge =
             demands.last_purge.filter(|_| self.log.cluster_state().version() >= tideline_model::Version::V8);
-        let conditions = &Conditions { check: Some(&check), last_purge, ..plain };
+        let conditions = &Conditions { check: Some(&check), room_check: Some(&room), last_purge, ..plain };
         match demands.validated_for {
             Some(_) => self.replication.writer.write_validated_if(collection, write, key, conditions).await,
             None => self.replication.writer.write_if(collection, write, key, conditions).await,

@@ -22,6 +22,10 @@ pub struct CollectionSpec {
     pub replicas: Option<u32>,
 }
 
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
 /// A named set of documents with one schema, divided into shards.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Collection {
@@ -108,6 +112,9 @@ pub struct Collection {
     pub kept_at: Option<Snapshot>,
     #[serde(default, skip_serializing_if = "TakeBacks::are_none")]
     pub(crate) take_backs: TakeBacks,
+    /// The sum of its writes' [`crate::Commit::list_growth`], from version 8 on.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub(crate) list_growth: u64,
     /// The last purge among the writes of its archive, if that was restored under version 6 or later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored_purge: Option<Snapshot>,

@@ -53,6 +53,12 @@ pub struct Commit {
     /// The position at which the write was found not to be late. It is refused if a [`crate::TakeBack`] may concern it since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guarded_at: Option<Snapshot>,
+    /// The most keywords that the write can put into any one list, from version 8 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub list_growth: Option<usize>,
+    /// The commit is refused if other writes may have taken this room. This needs version 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub list_room: Option<Box<crate::ListRoom>>,
     /// If the write consists only of patches, the attributes that they change.
     pub patched: Option<AttributeBits>,
     /// What is remembered with the idempotency key, in place of `digest`, to recognise a retry. A write with

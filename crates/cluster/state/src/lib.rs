@@ -32,6 +32,7 @@ mod intake;
 mod key_ends;
 mod leader_epochs;
 mod life_records;
+mod list_room;
 mod missed_links;
 mod model_sketch;
 mod moment;
@@ -79,6 +80,7 @@ pub use credentials::{
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use life_records::{Backup, DatedHolds, Holds, Life, LifeStep, Promotion, Stage};
+pub use list_room::ListRoom;
 pub use model_sketch::ModelSketch;
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
 pub use node::{HAS_BEEN_REMOVED, Incarnation, NodeSpec, NodeState};

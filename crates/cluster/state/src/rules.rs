@@ -323,6 +323,7 @@ impl ClusterState {
             kept_at: None,
             model_sketch: None,
             take_backs: Default::default(),
+            list_growth: 0,
             restored_purge: None,
             life: Default::default(),
         };
@@ -466,6 +467,9 @@ impl ClusterState {
         let version = self.version;
         let collection = self.collection_mut(commit.collection);
         collection.last_write = at;
+        if version >= Version::V8 {
+            collection.note_list_growth(commit);
+        }
         if !commit.parts.is_empty() {
             collection.chain = collection.chain.then(at, commit.digest);
             collection.extend_scope_chains(at, commit, version);
@@ -510,6 +514,8 @@ impl ClusterState {
         let checked_at = commit.checked_at.filter(|&since| is_in_doubt(since, concern));
         let unpurged_at = commit.unpurged_at.filter(|_| self.version >= Version::V4);
         let unpurged_at = unpurged_at.filter(|&since| is_in_doubt(since, Concern::Purges));
+        let room = collection.doubtful_room(commit);
+        let room = room.filter(|room| is_in_doubt(room.checked_at, Concern::Attributes(&room.names)));
         // A split may have been switched or cancelled since the write was cut, so that some parts are not needed.
         let is_needed = |it: &&PartCopies| collection.writes_to(it.shard) || !collection.has_had(it.shard);
         commit.parts.iter().filter(is_needed).try_for_each(|part| {
@@ -520,6 +526,7 @@ impl ClusterState {
             let attributes = commit.checked_attributes.as_ref();
             let is_overtaken = checked_at
                 .is_some_and(|since| shard.may_have_changed(part.ids, attributes, since))
+                || room.is_some_and(|it| shard.may_have_changed(part.ids, Some(&it.names), it.checked_at))
                 || unpurged_at.is_some_and(|since| shard.may_have_purged(part.ids, since));
             if is_overtaken { Err(Refusal::Overtaken(part.shard)) } else { Ok(()) }
         })

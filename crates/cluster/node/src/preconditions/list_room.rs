@@ -1,21 +1,19 @@
 //! Refuses a patch that adds a keyword for which its list has no room. The history would record it, and add nothing.
 //!
 //! Patches are committed without reading their documents, and those that race all take effect. So only a bound on each list's
-//! length is looked up, and only a patch that comes near the limit is tried on its document, and must not be overtaken.
+//! length is looked up, and only a patch that comes near the limit is tried on its document. The log sends a patch back if
+//! other writes may have taken the room that it found.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{DocId, Edit, Error, Operation, Patch, Result, Value, Version, Write};
-use tideline_replication::Checked;
-use tideline_state::{ClusterState, Collection};
+use tideline_state::{ClusterState, Collection, ListRoom};
 
 use super::MAX_LOCAL_LOOK_UPS;
 use crate::Node;
 
-/// The other half of the room is for the writes that come between a patch's check and its commit.
+/// A rough bound on a list's length will do up to this, since that leaves much room for rivals.
 const ROOMY_LENGTH: usize = Value::MAX_KEYWORDS / 2;
-/// A patch that adds more is checked again if another overtakes it, so that no few of them take that half.
-const FEW_KEYWORDS: usize = 64;
 
 /// Those of a write's patches that add keywords.
 pub(super) struct Additions {
@@ -40,36 +38,32 @@ impl Additions {
         Self { patches, names }
     }
 
-    /// Returns what must still be true at the commit, if anything.
+    /// Returns the room that the patches leave, if they add anything.
     pub async fn check(
         &self,
         node: &Node,
         cluster_state: &ClusterState,
         collection: &Collection,
-    ) -> Result<Option<Checked>> {
+    ) -> Result<Option<ListRoom>> {
         // A node of an earlier release can't be asked.
         if self.patches.is_empty() || cluster_state.version() < Version::V8 {
             return Ok(None);
         }
-        let mut crowded = BTreeMap::new();
+        let (mut doubtful, mut spare) = (BTreeMap::new(), Value::MAX_KEYWORDS);
         for (patch, length) in self.patches.iter().zip(self.lengths(node, cluster_state, collection).await?) {
-            if length > ROOMY_LENGTH || additions_of(&patch.edit).any(|it| it.1.len() > FEW_KEYWORDS) {
-                crowded.insert(&patch.id, (&*patch.edit, length));
+            let longest = length + additions_of(&patch.edit).map(|it| it.1.len()).max().unwrap_or(0);
+            spare = spare.min(Value::MAX_KEYWORDS.saturating_sub(longest));
+            if longest > Value::MAX_KEYWORDS {
+                doubtful.insert(&patch.id, &patch.edit);
             }
         }
-        let may_overflow = |(edit, length): (&Edit, usize)| {
-            additions_of(edit).any(|it| length + it.1.len() > Value::MAX_KEYWORDS)
-        };
-        let doubtful =
-            Vec::from_iter(crowded.iter().filter(|it| may_overflow(*it.1)).map(|it| (*it.0).clone()));
-        for ids in doubtful.chunks(MAX_LOCAL_LOOK_UPS) {
+        for ids in Vec::from_iter(doubtful.keys().copied().cloned()).chunks(MAX_LOCAL_LOOK_UPS) {
             for document in node.searcher.attributes(&collection.name, ids).await?.1 {
-                let edit = crowded[&document.id].0.clone();
+                let edit = doubtful[&document.id].clone();
                 node.env.compute(0, move || require_room(&document.id, document.attributes, &edit)).await?;
             }
         }
-        Ok((!crowded.is_empty())
-            .then(|| Checked { at: collection.last_write, attributes: Some(self.names.clone()) }))
+        Ok(Some(collection.list_room(self.names.clone(), spare)))
     }
 
     /// For each patch, a length that none of those lists of its document exceeds.

@@ -29,7 +29,8 @@ use tideline_codec::stored::{self, Stored};
 use tideline_codec::v1;
 use tideline_model::scope_chain::{ScopeKeys, Step, Tracer};
 use tideline_model::{
-    Author, Change, CollectionUid, Digest, DocId, Error, PatchGroup, Result, Schema, ShardId, Snapshot, Write,
+    Author, Change, CollectionUid, Digest, DocId, Error, Operation, PatchGroup, Result, Schema, ShardId,
+    Snapshot, Value, Write,
 };
 pub(crate) use tideline_state::LogPlace;
 use tideline_state::{AttributeBits, ChainLink, Collection, IdHashes, IdempotencyHash, ShardRef};
@@ -118,9 +119,10 @@ pub(crate) struct ShardChanges {
 pub(crate) struct Split {
     pub digest: Digest,
     pub purges: bool,
-    /// This and the next four fields are explained in [`tideline_state::Commit`].
+    /// This and the next five fields are explained in [`tideline_state::Commit`].
     pub ids: Option<IdHashes>,
     pub patched: Option<AttributeBits>,
+    pub list_growth: usize,
     pub fingerprint: Option<Digest>,
     pub answer: Option<tideline_state::KeptAnswer>,
     pub inherited_keys: Vec<(IdempotencyHash, Snapshot)>,
@@ -162,6 +164,7 @@ impl Split {
         let mut all_digests = Vec::new();
         let mut steps = Steps::new(collection);
         let patched = patched_attributes(&write);
+        let list_growth = write.changes.iter().map(list_growth).max().unwrap_or(0);
         let author = write.author.clone();
         for (shard, changes) in by_shard(collection, write) {
             let digests: Vec<Digest> = changes.iter().map(Change::digest).collect();
@@ -174,7 +177,16 @@ impl Split {
         }
         parts.sort_by_key(|(part, _)| part.shard);
         let steps = steps.map(Arc::new);
-        Self { digest: Digest::of_set(all_digests), ids, purges, patched, parts, steps, ..Self::default() }
+        Self {
+            digest: Digest::of_set(all_digests),
+            ids,
+            purges,
+            patched,
+            list_growth,
+            parts,
+            steps,
+            ..Self::default()
+        }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -203,6 +215,18 @@ fn patched_attributes(write: &Write) -> Option<AttributeBits> {
         names.extend(change.patch()?.edit.operations().map(|(name, _)| name));
     }
     Some(AttributeBits::of(names))
+}
+
+/// The most keywords that the change can put into one list.
+fn list_growth(change: &Change) -> usize {
+    let length = |value: &Value| if let Value::Keywords(list) = value { list.len() } else { 0 };
+    let upserted = change.document().into_iter().flat_map(|it| it.attributes.values()).map(length);
+    let patched = change.patch().into_iter().flat_map(|it| it.edit.operations()).map(|it| match &**it.1 {
+        Operation::Set(value) => length(value),
+        Operation::Amend { add, .. } => add.len(),
+        Operation::Unset => 0,
+    });
+    upserted.chain(patched).max().unwrap_or(0)
 }
 
 pub(crate) fn by_shard(collection: &Collection, write: Write) -> BTreeMap<ShardId, Vec<Change>> {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::{BoxFuture, OptionFuture};
-use tideline_model::{Result, Snapshot, Write};
+use tideline_model::{Result, Snapshot, Version, Write};
 use tideline_state::{
-    AttributeBits, ClusterState, Collection, Command, Commit, Credential, IdHashes, Outcome, Refusal,
+    AttributeBits, ClusterState, Collection, Command, Commit, Credential, IdHashes, ListRoom, Outcome,
+    Refusal,
 };
 
 use super::group::Group;
@@ -26,6 +27,9 @@ const MAX_LINKINGS: u64 = 32;
 /// still hold at the commit, it returns what it looked at. It is repeated in any case if one of the write's
 /// documents may have been purged since that state.
 pub type Check<'a> = dyn Fn(Arc<ClusterState>) -> BoxFuture<'a, Result<Option<Checked>>> + Sync + 'a;
+
+/// Refuses a write whose patches find no room in their lists, and otherwise says how much they found.
+pub type RoomCheck<'a> = dyn Fn(Arc<ClusterState>) -> BoxFuture<'a, Result<Option<ListRoom>>> + Sync + 'a;
 
 /// Refuses a write's sender, by a cluster state that holds all that was committed before the write began.
 pub type SenderCheck<'a> = dyn Fn(&ClusterState) -> Result<()> + Sync + 'a;
@@ -58,6 +62,7 @@ pub struct Conditions<'a> {
     /// It runs first of all, so a sender whom it refuses isn't even told the outcome of an earlier try.
     pub sender_check: Option<&'a SenderCheck<'a>>,
     pub check: Option<&'a Check<'a>>,
+    pub room_check: Option<&'a RoomCheck<'a>>,
     pub guard: Option<Arc<dyn Guard>>,
     /// Whether its upserts get salts, once the cluster has version 7.
     pub salts_upserts: bool,
@@ -108,6 +113,7 @@ pub(crate) struct Checker<'a, 'b> {
 #[derive(Clone)]
 struct Passed {
     checked: Option<Checked>,
+    list_room: Option<ListRoom>,
     unpurged_at: Snapshot,
     guarded_at: Option<Snapshot>,
 }
@@ -115,17 +121,19 @@ struct Passed {
 impl<'a, 'b> Checker<'a, 'b> {
     /// It is `None` if there is nothing to check.
     pub fn new(conditions: &'a Conditions<'b>) -> Option<Self> {
-        (conditions.check.is_some() || conditions.guard.is_some())
+        (conditions.check.is_some() || conditions.room_check.is_some() || conditions.guard.is_some())
             .then_some(Self { conditions, passed: None })
     }
 
     async fn run(&mut self, cluster_state: Arc<ClusterState>, commit: &Commit) -> Result<Passed> {
         let unpurged_at = cluster_state.collection_by_id(commit.collection)?.last_write;
-        let checked = self.conditions.run_check(&cluster_state).await?;
+        let room = OptionFuture::from(self.conditions.room_check.map(|check| check(cluster_state.clone())));
+        let (checked, room) = futures::join!(self.conditions.run_check(&cluster_state), room);
+        let (checked, list_room) = (checked?, room.unwrap_or(Ok(None))?);
         let guarded = self.conditions.run_guard(&cluster_state, commit.ids.as_ref()).await?;
         let checked = checked.into_iter().chain(guarded).reduce(Checked::and);
         let guarded_at = self.conditions.date().map(|_| cluster_state.position());
-        Ok(self.passed.insert(Passed { checked, unpurged_at, guarded_at }).clone())
+        Ok(self.passed.insert(Passed { checked, list_room, unpurged_at, guarded_at }).clone())
     }
 }
 
@@ -138,6 +146,7 @@ impl Passed {
             checked_attributes,
             unpurged_at: Some(self.unpurged_at),
             guarded_at: self.guarded_at,
+            list_room: self.list_room.map(Box::new),
             ..commit
         }
     }
@@ -154,6 +163,7 @@ impl Writer {
         is_last_round: bool,
         group: &mut Group,
     ) -> Result<Outcome> {
+        commit.list_growth = (self.log.cluster_state().version() >= Version::V8).then_some(split.list_growth);
         let mut tries = 1;
         loop {
             commit.scopes = linked.as_ref().map(|it| it.links.clone());

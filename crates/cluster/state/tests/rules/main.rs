@@ -4,6 +4,7 @@ mod backlogs;
 mod closing;
 mod edges;
 mod growth;
+mod list_room;
 mod patches;
 mod recent_ids;
 mod replay;
