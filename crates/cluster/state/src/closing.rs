@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use tideline_model::{CollectionId, Digest, Error, ErrorCode, Snapshot};
+use tideline_model::{CollectionId, Digest, Error, ErrorCode, Snapshot, Version};
 
 use crate::idempotency::{TICKS_IN_GENERATION, TICKS_KEPT};
 use crate::placement::Placer;
@@ -126,6 +126,7 @@ impl ClusterState {
             (LifeStep::BeginClosing, Stage::Open) => {
                 collection.require_writable()?;
                 self.require_no_asked_split(&collection)?;
+                self.require_erased_quarantines(&collection)?;
                 Ok(self.set_stage(at, id, Stage::Closing))
             }
             (LifeStep::Close { archive, chain, backup, holds }, _) => {
@@ -174,12 +175,29 @@ impl ClusterState {
         at
     }
 
+    /// Only the replicas can tell a node which ids have been purged, and a closed collection has none.
+    fn require_erased_quarantines(&self, collection: &Collection) -> Result<(), Error> {
+        let Some(node) = self.keepers_behind(collection).next().filter(|_| self.version >= Version::V8)
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "a purge of {} has yet to reach the quarantined files of node {}, and couldn't after a closing: \
+             wait until `erasing` no longer names that node, or remove it",
+            collection.name, node.spec.name
+        );
+        Err(Error::new(ErrorCode::Conflict, message))
+    }
+
     fn close(&mut self, at: Snapshot, old: &Collection, archive: &Arc<str>, chain: Digest) -> Outcome {
         if old.life.stage == Stage::Open && !old.is_only_a_copy() {
             let message = format!("{} has been opened meanwhile", old.name);
             return Err(Error::new(ErrorCode::Conflict, message).into());
         }
         old.require_archived_chain(chain)?;
+        if old.life.stage == Stage::Open && !old.is_restoring {
+            self.require_erased_quarantines(old)?;
+        }
         let id = old.id;
         if old.life.stage != Stage::Closed {
             self.remember_remains(at, old);

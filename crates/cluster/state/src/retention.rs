@@ -49,14 +49,18 @@ impl ClusterState {
     /// The nodes on whose disks documents that were purged from the collection may still be. These include
     /// the nodes that keep unexplained data, until they have erased from that too.
     pub fn erasing(&self, collection: &Collection) -> BTreeSet<NodeId> {
-        let last_purge = collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default();
-        let is_behind = |node: &NodeState| node.kept_erased_through.unwrap_or_default() < last_purge;
-        let keepers = self.nodes().filter(|node| node.keeps_unexplained && is_behind(node));
-        keepers
+        self.keepers_behind(collection)
             .map(|node| node.spec.id)
             .chain(collection.erasing())
             .chain(self.holders_of_remains(collection))
             .collect()
+    }
+
+    /// The nodes whose quarantines the collection's last purge has yet to reach.
+    pub(crate) fn keepers_behind(&self, collection: &Collection) -> impl Iterator<Item = &NodeState> {
+        let last_purge = collection.shards.iter().map(|shard| shard.last_purge).max().unwrap_or_default();
+        let is_behind = move |node: &NodeState| node.kept_erased_through.unwrap_or_default() < last_purge;
+        self.nodes().filter(move |node| node.keeps_unexplained && is_behind(node))
     }
 
     /// Whether the node may still have purged documents in a dropped collection of the same name. Before version 6

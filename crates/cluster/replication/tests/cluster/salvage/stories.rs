@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_model::{
-    AttributeKind, Change, DocId, Document, Edit, Operation, Patch, Schema, Snapshot, Value, Write,
+    AttributeKind, Change, DocId, Document, Edit, ErrorCode, Operation, Patch, Schema, Snapshot, Value,
+    Version, VersionRange, Write,
 };
 use tideline_replication::Doubt;
 use tideline_runtime::{Disk, MemoryDisk};
-use tideline_state::{Collection, CollectionSpec, Command, LifeStep, SplitStep};
+use tideline_state::{Collection, CollectionSpec, Command, LifeStep, Refusal, SplitStep};
 use tideline_transport::Service;
 use tokio::time::{sleep, timeout};
 
-use super::{CHECKPOINT_AGE, cluster, salvage_each, upsert};
+use super::{CHECKPOINT_AGE, cluster, salvage_each, settings, upsert};
 use crate::harness::{Cluster, SPARE, VOTER, until};
 use crate::kept::has;
 
@@ -36,7 +37,10 @@ struct Story {
 
 impl Story {
     async fn begin(shards: u32) -> Self {
-        let cluster = cluster().await;
+        Self::begin_in(cluster().await, shards).await
+    }
+
+    async fn begin_in(cluster: Cluster, shards: u32) -> Self {
         cluster.commit(Command::DropCollection(cluster.collection("cases").id)).await;
         let schema =
             Schema { attributes: [(TAGS.into(), AttributeKind::Keyword)].into(), ..Schema::default() };
@@ -376,14 +380,35 @@ async fn a_purge_reaches_a_quarantined_copy_that_was_cut_short() {
     story.check_erasure().await;
 }
 
-/// Also returns the archive.
-async fn closed_after_a_purge_that_a_quarantine_missed() -> (Story, Vec<(Snapshot, Write)>) {
-    let mut story = Story::begin(2).await;
+async fn with_a_purge_that_a_quarantine_missed(newest: Version) -> Story {
+    let versions = VersionRange { newest, ..VersionRange::SUPPORTED };
+    let mut story = Story::begin_in(Cluster::of_versions(versions, settings(), 3).await, 2).await;
     story.copy_log();
     story.write(0..IDS).await;
     story.force().await;
     story.kill(3);
     story.purge(id(0)).await;
+    story
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closing_waits_until_its_purges_have_reached_every_quarantine() {
+    let mut story = with_a_purge_that_a_quarantine_missed(Version::V8).await;
+    sleep(CHECKPOINT_AGE).await;
+    let log = story.cluster.node(VOTER).log.clone();
+    let (collection, seen) = (story.cluster.collection("cases").id, log.cluster_state().position());
+    let outcome = log.commit(Command::Life { collection, seen, step: LifeStep::BeginClosing }).await.unwrap();
+    assert!(matches!(&outcome, Err(Refusal::Other(it)) if it.code == ErrorCode::Conflict), "{outcome:?}");
+    story.revive().await;
+    sleep(CHECKPOINT_AGE).await;
+    story.close().await;
+    sleep(CHECKPOINT_AGE).await;
+    assert!(!has(&story.cluster.node(3).disk, story.purged.first().unwrap()));
+}
+
+/// Only version 7 allowed that. Also returns the archive.
+async fn closed_after_a_purge_that_a_quarantine_missed() -> (Story, Vec<(Snapshot, Write)>) {
+    let mut story = with_a_purge_that_a_quarantine_missed(Version::V7).await;
     let archive = story.close().await;
     story.revive().await;
     sleep(CHECKPOINT_AGE).await;
@@ -400,7 +425,7 @@ async fn a_purge_that_a_node_missed_before_a_closing_reaches_its_quarantine_afte
 
 #[tokio::test(start_paused = true)]
 #[should_panic = "a known issue"]
-async fn a_purge_that_a_node_missed_reaches_its_quarantine_while_the_collection_is_closed() {
+async fn a_purge_that_a_node_missed_reaches_its_quarantine_while_closed_under_version_7() {
     let (story, _) = closed_after_a_purge_that_a_quarantine_missed().await;
     assert!(!has(&story.cluster.node(3).disk, story.purged.first().unwrap()), "a known issue");
 }
