@@ -22,8 +22,12 @@ impl ClusterState {
     }
 
     /// Whether a recovery has been forced since the last confirmation. `lineage` is that of this state's log.
+    ///
+    /// A log from before version 6 doesn't say how old its forces are. So each counts until a leader has recorded it as new, or
+    /// the version has risen. Such a cluster serves nothing before that anyway.
     pub fn awaits_confirmation(&self, safeguard: Safeguard, lineage: Lineage) -> bool {
-        self.confirmed.get(&safeguard).is_some_and(|&confirmed| confirmed < lineage)
+        let unrecorded = (self.version < Version::V6).then_some(Lineage::default());
+        self.confirmed.get(&safeguard).copied().or(unrecorded).is_some_and(|confirmed| confirmed < lineage)
     }
 
     /// A cluster that has just risen to version 6 has no confirmations. Its leader makes the first, since a force from

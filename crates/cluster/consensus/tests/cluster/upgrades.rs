@@ -91,10 +91,9 @@ async fn raise_to_version_6(cluster: &Cluster) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
 async fn a_force_back_to_a_log_from_before_version_6_awaits_confirmation_before_any_command() {
     let cluster = just_forced_at_version_5(Version::V6).await;
-    assert_eq!(awaited(&cluster), [true; 2], "a known issue: see README.md");
+    assert_eq!(awaited(&cluster), [true; 2]);
 }
 
 #[tokio::test(start_paused = true)]
