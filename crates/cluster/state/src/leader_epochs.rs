@@ -13,7 +13,7 @@ use tideline_model::{HistoryTag, Lineage, Place, Snapshot, Version};
 use crate::moment::{ClusterId, LeaderEpoch, LeaderEpochs, LogPlace, Moment, tag_of};
 use crate::{ClusterState, Collection, PendingWrite, Ticket};
 
-/// A node that has been away for more elections than this can't tell whether the log went back meanwhile.
+/// Only so many were kept before version 8. Now all are, because any of them may be where a lost history branched off.
 const LEADER_EPOCHS_KEPT: usize = 1024;
 /// Raft's terms have room for no more.
 const MAX_LINEAGES: u64 = 256;
@@ -118,11 +118,11 @@ impl ClusterState {
         self.moment_at(position).unwrap_or(Moment { position, leader_epoch: None })
     }
 
-    /// The leader epochs that this history remembers, oldest first.
+    /// The latest leader epochs of this history, oldest first.
     pub fn leader_epochs(&self) -> Vec<LeaderEpoch> {
         self.leader_epochs
             .iter()
-            .flat_map(|leader_epochs| &leader_epochs.latest)
+            .flat_map(|it| it.latest.range(it.latest.len().saturating_sub(LEADER_EPOCHS_KEPT)..))
             .map(|&(_, leader_epoch)| leader_epoch)
             .collect()
     }
@@ -156,7 +156,7 @@ impl ClusterState {
             Arc::new(LeaderEpochs { cluster: ClusterId(leader_epoch.0), latest, gaps })
         };
         let LeaderEpochs { latest, gaps, .. } = Arc::make_mut(self.leader_epochs.get_or_insert_with(first));
-        if latest.len() == LEADER_EPOCHS_KEPT {
+        if latest.len() == LEADER_EPOCHS_KEPT && self.version < Version::V8 {
             gaps.remove(&latest[0].0);
             latest.pop_front();
         }
@@ -188,7 +188,11 @@ mod tests {
     use crate::Command;
 
     fn history(leader_epochs: impl IntoIterator<Item = (u64, u64)>) -> ClusterState {
-        let mut state = ClusterState::default();
+        history_in(Version::V8, leader_epochs)
+    }
+
+    fn history_in(version: Version, leader_epochs: impl IntoIterator<Item = (u64, u64)>) -> ClusterState {
+        let mut state = ClusterState { version, ..ClusterState::default() };
         for (at, leader_epoch) in leader_epochs {
             state.apply(Snapshot(at), &Command::BeginLeaderEpoch(LeaderEpoch(leader_epoch))).unwrap();
         }
@@ -227,12 +231,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "a known issue"]
     fn a_true_place_is_found_after_any_number_of_elections() {
         let seen = place_in(history([(2, 1), (5, 2)]), 0);
         let later = (0..LEADER_EPOCHS_KEPT as u64).map(|election| (6 + election, 7 + election));
         let state = history([(2, 1), (5, 2)].into_iter().chain(later));
-        assert!(state.locate(Lineage(0), seen).is_some(), "a known issue: see README.md");
+        assert!(state.locate(Lineage(0), seen).is_some());
     }
 
     #[test]
@@ -263,7 +266,7 @@ mod tests {
 
     #[test]
     fn a_place_is_bare_before_version_7_and_then_shows_no_election() {
-        let state = history([(2, 1)]);
+        let state = history_in(Version::V6, [(2, 1)]);
         assert_eq!(state.place(Lineage(0)), Place::bare(Snapshot(2)));
         assert_eq!(
             [2, 3].map(|it| state.locate(Lineage(0), Place::bare(Snapshot(it)))),
@@ -286,7 +289,7 @@ mod tests {
 
     #[test]
     fn a_cluster_keeps_its_name_when_its_first_leader_epochs_are_forgotten() {
-        let state = history((1..=2 * LEADER_EPOCHS_KEPT as u64).map(|at| (at, at)));
+        let state = history_in(Version::V7, (1..=2 * LEADER_EPOCHS_KEPT as u64).map(|at| (at, at)));
         assert_eq!(state.cluster_id(), Some(ClusterId(1)));
         assert!(!state.contradicts(Moment { position: Snapshot(3), leader_epoch: Some(LeaderEpoch(3)) }));
     }
