@@ -79,6 +79,9 @@ fn bytes_in_memory(answer: &Option<KeptAnswer>) -> u64 {
     answer.as_ref().map_or(0, |answer| BYTES_AROUND_AN_ANSWER + answer.0.len() as u64)
 }
 
+/// It stands for the dropped collections whose keys a restore has taken over and given up again. No real one has this id.
+const DISOWNED: CollectionId = CollectionId(0);
+
 /// The digest of a restored key whose write the history may or may not hold.
 const IN_DOUBT: [u8; 16] = [u8::MAX; 16];
 
@@ -115,6 +118,14 @@ fn redirected_restore(state: &ClusterState, command: &Command) -> Option<Collect
         .then_some(collection.id)
 }
 
+/// The collection that the command would drop before its restore has ended. No request can have relied on its keys.
+fn abandoned_restore(state: &ClusterState, command: &Command) -> Option<CollectionId> {
+    let (Command::DropCollection(id) | Command::DropUnlessKept { collection: id, .. }) = command else {
+        return None;
+    };
+    (state.version() >= Version::V8 && state.collections.get(id)?.is_restoring).then_some(*id)
+}
+
 impl IdempotencyTable {
     /// Like [`ClusterState::apply`], except that a command with a known ticket, or a commit with a known key,
     /// changes nothing and gets its first outcome again.
@@ -140,10 +151,13 @@ impl IdempotencyTable {
             }
         }
         let redirected = redirected_restore(state, command);
+        let abandoned = abandoned_restore(state, command);
         let effective = state.apply(at, command)?;
+        abandoned.into_iter().for_each(|id| self.free_restored(id));
         if let Some(id) = redirected {
             let groups = self.restored.values_mut().filter(|group| group.contains_key(&id));
             groups.for_each(|group| _ = Arc::make_mut(group).remove(&id));
+            self.disown(id, |_| true);
         }
         match command {
             Command::Commit(commit) | Command::Purge(commit) => self.remember(state, commit, at),
@@ -292,11 +306,15 @@ impl IdempotencyTable {
 
     fn find<'a>(&'a self, state: &'a ClusterState, commit: &Commit) -> Option<&'a KeyedWrite> {
         let mut hashes = once((commit.key, Snapshot(u64::MAX))).chain(commit.inherited_keys.iter().copied());
-        hashes.find_map(|(hash, through)| {
+        let own = hashes.find_map(|(hash, through)| {
             let older = self.generations.iter().map(|generation| (&generation.writes, through));
             let newer = self.keys_of(state, commit.collection).map(|(_, keys, through)| (keys, through));
             older.chain(newer).find_map(|(keys, through)| keys.get(&hash).filter(|it| it.1 <= through))
-        })
+        });
+        // A restore may have taken over the key of a dropped collection, which must still refuse a late copy of its request.
+        let is_gone = state.version() >= Version::V8 && !state.collections.contains_key(&commit.collection);
+        let mut all = self.generations.iter().flat_map(|it| it.by_collection.values());
+        own.or_else(|| is_gone.then(|| all.find_map(|keys| keys.get(&commit.key)))?)
     }
 
     fn restore(&mut self, state: &ClusterState, collection: CollectionId, keys: &[KeptKey]) {
@@ -310,7 +328,7 @@ impl IdempotencyTable {
         for key in keys {
             if let Some(strangers) = &strangers {
                 self.forget_restored_copies(key, strangers);
-                self.forget_first_answer(key, strangers);
+                self.take_over(key, strangers, collection);
                 let has_it = |(_, keys, through): (_, &Keys, _)| {
                     key.number <= through && keys.get(&key.hash).is_some_and(|it| it.is(key))
                 };
@@ -332,22 +350,35 @@ impl IdempotencyTable {
         }
     }
 
-    /// Takes the key's answer from the dropped collection that gave it. The key stays, to refuse a late copy of its request.
-    fn forget_first_answer(&mut self, key: &KeptKey, dropped: &BTreeSet<CollectionId>) {
-        for generation in self.generations.iter_mut().filter(|_| key.answer.is_some()) {
-            for id in dropped {
-                if generation
-                    .by_collection
-                    .get(id)
-                    .and_then(|it| it.get(&key.hash))
-                    .is_some_and(|it| it.is(key))
-                {
-                    let keys = Arc::make_mut(generation).by_collection.entry(*id).or_default();
-                    keys.entry(key.hash).and_modify(|write| write.3 = None);
-                    let counted = self.answer_bytes.entry(generation.ends_at_tick + TICKS_KEPT);
-                    counted.and_modify(|bytes| *bytes -= bytes_in_memory(&key.answer));
-                }
-            }
+    /// Moves the key to `heir` from the dropped collection that made it.
+    fn take_over(&mut self, key: &KeptKey, dropped: &BTreeSet<CollectionId>, heir: CollectionId) {
+        for generation in &mut self.generations {
+            let has_it = |id: &&CollectionId| {
+                generation.by_collection.get(id).and_then(|it| it.get(&key.hash)).is_some_and(|it| it.is(key))
+            };
+            let Some(owner) = dropped.iter().find(has_it) else { continue };
+            let groups = &mut Arc::make_mut(generation).by_collection;
+            let taken = groups.entry(*owner).or_default().remove_entry(&key.hash);
+            groups.entry(heir).or_default().extend(taken);
+        }
+    }
+
+    /// Makes some keys that a restore has taken over no longer count for it.
+    fn disown(&mut self, id: CollectionId, is_lost: impl Fn(&KeyedWrite) -> bool) {
+        let has_lost =
+            |it: &Generation| it.by_collection.get(&id).is_some_and(|it| it.values().any(&is_lost));
+        for generation in self.generations.iter_mut().filter(|it| has_lost(it)) {
+            let groups = &mut Arc::make_mut(generation).by_collection;
+            let lost = Vec::from_iter(groups.entry(id).or_default().extract_if(.., |_, it| is_lost(it)));
+            groups.entry(DISOWNED).or_default().extend(lost);
+        }
+    }
+
+    fn free_restored(&mut self, id: CollectionId) {
+        for (end, group) in self.restored.iter_mut().filter(|it| it.1.contains_key(&id)) {
+            let keys = Arc::make_mut(group).remove(&id).unwrap_or_default();
+            let freed: u64 = keys.values().map(|write| bytes_in_memory(&write.3)).sum();
+            self.answer_bytes.entry(*end).and_modify(|bytes| *bytes -= freed);
         }
     }
 
@@ -371,6 +402,9 @@ impl IdempotencyTable {
             number <= collection.last_write && !is_among(number, &lost)
         };
         for id in once(id).chain(collection.ancestors.iter().map(|it| it.id)) {
+            if state.version() >= Version::V8 {
+                self.disown(id, |write| !is_restored(write));
+            }
             for group in self.restored.values_mut() {
                 if group.get(&id).is_some_and(|keys| !keys.values().all(is_restored)) {
                     Arc::make_mut(group).entry(id).or_default().retain(|_, write| is_restored(write));

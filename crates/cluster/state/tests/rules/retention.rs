@@ -230,7 +230,8 @@ fn growth_of_keys() -> [u64; 3] {
     story.log(&Command::RaiseVersion(Version::V8)).unwrap();
     story.create(Some(1), None).unwrap();
     let answer = Some(tideline_state::KeptAnswer::new(vec![7; 10_000]));
-    story.commit(&Commit { answer, ..story.commit_on(&[1]) }).unwrap();
+    let commit = Commit { answer, ..story.commit_on(&[1]) };
+    let number = story.commit(&commit).unwrap();
     let page = |story: &Story| story.keys.page(&story.state, story.cases().id, None, 9);
     let (keys, origin, once) =
         (page(&story), story.state.origin_for(story.cases()), story.keys.rough_bytes());
@@ -240,19 +241,29 @@ fn growth_of_keys() -> [u64; 3] {
         let collection = story.cases().id;
         story.log(&Command::RestoreKeys { collection, salts: Vec::new(), keys: keys.clone() }).unwrap();
         assert_eq!((page(&story).len(), &page(&story)[0].answer), (1, &keys[0].answer));
+        assert_eq!(story.commit(&commit), Ok(number), "a late copy is still known");
         story.keys.rough_bytes() - once
     })
 }
 
 #[test]
-fn a_drop_and_a_restore_keep_each_answer_once() {
-    assert_eq!(growth_of_keys(), [100; 3]);
+fn a_drop_and_a_restore_keep_each_key_once() {
+    assert_eq!(growth_of_keys(), [0; 3]);
 }
 
 #[test]
-#[should_panic = "a known issue"]
-fn a_drop_and_a_restore_keep_each_key_once() {
-    assert_eq!(growth_of_keys(), [0; 3], "a known issue");
+fn the_drop_of_an_unfinished_restore_frees_the_keys_of_another_cluster() {
+    let [mut first, mut second] = [(); 2].map(|()| Story::with_nodes([(0, 0)]));
+    first.create(Some(1), None).unwrap();
+    let answer = Some(tideline_state::KeptAnswer::new(vec![7; 10_000]));
+    first.commit(&Commit { answer, ..first.commit_on(&[1]) }).unwrap();
+    let keys = first.keys.page(&first.state, first.cases().id, None, 9);
+    second.log(&beginning(&second, first.state.origin_for(first.cases()))).unwrap();
+    let collection = second.cases().id;
+    second.log(&Command::RestoreKeys { collection, salts: Vec::new(), keys }).unwrap();
+    assert_eq!(second.keys.rough_bytes(), first.keys.rough_bytes());
+    second.log(&Command::DropCollection(collection)).unwrap();
+    assert_eq!(second.keys.rough_bytes(), 0);
 }
 
 #[test]
