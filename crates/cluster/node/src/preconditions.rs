@@ -41,6 +41,8 @@ pub(crate) struct Demands {
     pub last_purge: Option<Snapshot>,
     /// See [`crate::WriteTarget::may_hide`].
     pub may_hide: bool,
+    /// Whether its ids have been reserved for it, so that it gives way to no other write.
+    pub has_reserved: bool,
 }
 
 /// Where a filter chose a write's documents. They may have been deleted since, but not purged.

@@ -293,6 +293,10 @@ impl Node {
         let guard = Some(self.guard(Dated(collection, sent), demands.has_clients_condition()));
         let (write, demands) =
             (Write { author: target.author.cloned(), ..write }, Demands { may_hide, ..demands });
+        let write = match demands.has_reserved {
+            true => write,
+            false => self.replication.reservations.give_way(collection, write).await,
+        };
         let plain =
             Conditions { sender_check, guard, salts_upserts: true, credential, ..Conditions::default() };
         if access_filter.is_none() && demands.are_none() {

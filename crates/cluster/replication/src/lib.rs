@@ -61,6 +61,7 @@ mod removal;
 mod replay_turns;
 mod replica;
 mod reporter;
+mod reservations;
 mod room;
 mod salvage;
 mod sealed;
@@ -99,6 +100,7 @@ pub use peers::Peers;
 use quarantine::Quarantine;
 pub use replica::EMPTY_REPLICA_BYTES;
 use reporter::Reporter;
+pub use reservations::{Reservations, ReservedIds};
 pub use salvage::{Doubt, Salvage, Salvaged, SalvagedCollection, SalvagedHistory};
 pub use settings::Settings;
 use space::SpaceReservations;
@@ -189,6 +191,7 @@ pub struct Replication {
     intake: Arc<Intake>,
     pub history: Arc<History>,
     pub writer: Arc<Writer>,
+    pub reservations: Reservations,
     errand_handler: OnceLock<errands::ErrandHandler>,
     work: workload::WorkMeter,
 }
@@ -202,6 +205,7 @@ impl Replication {
         let history = Arc::new(History::new(replicas.clone()));
         let (writer, waiting_writes) = Writer::new(&replicas, history.clone(), intake.clone());
         let node = Arc::new(Self {
+            reservations: Reservations::new(env.clone(), log.clone()),
             env,
             log,
             settings,

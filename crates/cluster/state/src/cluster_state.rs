@@ -94,6 +94,8 @@ pub struct ClusterState {
     /// Likewise the ids of the latest [`crate::TakeBack::Affirm`]s.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) affirmed_ids: Option<Arc<RecentIds>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) reservations: Arc<Vec<crate::Reservation>>,
     /// See [`crate::Origin::names_changed_at`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) names_changed_at: Option<Snapshot>,

@@ -94,6 +94,10 @@ pub enum Command {
     Commit(Commit),
     /// Makes some writes late, if they are dated before this. This needs version 8.
     TakeBack(CollectionId, crate::TakeBack),
+    /// Asks all coordinators to hold back their writes to these ids for a moment. This needs version 8.
+    ReserveIds(CollectionId, crate::IdHashes),
+    /// Ends the reservation that has this number. This needs version 8.
+    ReleaseIds(Snapshot),
     /// Tells how far the checkpoints of a node's replicas go, so that older writes can be trimmed from the
     /// shards' queues.
     Report {
@@ -370,7 +374,9 @@ impl Command {
             }
             Self::InheritHolds(_, dated) => dated.holds.len(),
             Self::FollowFurther(news) | Self::FollowFurtherAfter(news, _) => news.len() / 3,
-            Self::TakeBack(_, crate::TakeBack::Affirm(ids)) => 1 + ids.bytes() / BYTES_PER_ITEM,
+            Self::TakeBack(_, crate::TakeBack::Affirm(ids)) | Self::ReserveIds(_, ids) => {
+                1 + ids.bytes() / BYTES_PER_ITEM
+            }
             _ => 1,
         };
         (1 + items) * BYTES_PER_ITEM

@@ -46,6 +46,7 @@ mod recent_ids;
 mod remains;
 mod repair_pause;
 mod replica_count;
+mod reservations;
 mod retention;
 mod rivals;
 mod roll;
@@ -91,6 +92,7 @@ pub use planner::{
     ZoneLoss, can_move_to_erase, plan_moves, plan_voters, spread_votes, zone_losses,
 };
 pub use recent_ids::Concern;
+pub use reservations::Reservation;
 pub use roll::{Roll, RollAnswers};
 pub use root_keys::{ConfiguredKey, Succession, SuccessionStep};
 pub use shard::{

@@ -50,6 +50,8 @@ impl ClusterState {
             Command::Commit(commit) if commit.purges => self.purge_and_skip(at, commit),
             Command::Commit(commit) | Command::Purge(commit) => self.commit(at, commit),
             Command::TakeBack(collection, what) => self.take_back(at, *collection, what),
+            Command::ReserveIds(collection, ids) => Ok(self.reserve_ids(at, *collection, ids.clone())),
+            Command::ReleaseIds(number) => Ok(self.release_ids(at, *number)),
             Command::NoteModel { collection, sketch, replaces } => {
                 self.note_model(at, *collection, sketch, replaces.as_ref())
             }
@@ -707,6 +709,7 @@ impl ClusterState {
         }
         self.ticks = count;
         self.age_ids(at);
+        self.age_reservations();
         Ok(at)
     }
 

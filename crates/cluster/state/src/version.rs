@@ -16,6 +16,7 @@ impl Command {
     pub fn since(&self) -> Option<Version> {
         let is_new = match self {
             Command::TakeBack(..) | Command::NoteModel { .. } | Command::FollowFurtherAfter(..) => true,
+            Command::ReserveIds(..) | Command::ReleaseIds(_) => true,
             Command::Trim(_) | Command::NoteMemoryLimit { .. } => true,
             Command::Split(step) => matches!(step, SplitStep::Grow { .. } | SplitStep::GiveUp { .. }),
             Command::Life { step, .. } => step.is_of_version_8(),

@@ -33,9 +33,9 @@ use tideline_model::{
     MailMessage, MailObjection, Pacer, PastQuery, Result, Schema, Snapshot, ValidatedAccessFilter, Value,
     Version, Write,
 };
-use tideline_replication::IdempotencyKey;
+use tideline_replication::{IdempotencyKey, ReservedIds};
 use tideline_runtime::{Charge, Purpose};
-use tideline_state::{ClusterState, Collection, KeptAnswer};
+use tideline_state::{ClusterState, Collection, IdHashes, KeptAnswer};
 
 use self::kept::Outcomes;
 use crate::preconditions::{Demands, outside, pacer, require_few_ids, require_same, shows_purged};
@@ -44,6 +44,8 @@ use crate::{Node, WriteTarget};
 
 /// How often a load is planned at most. From the third plan on, each writes fewer documents than the last.
 const MAX_PLANS: u32 = 32;
+/// A load reserves its ids once so many of its plans have been overtaken, the last of them a smaller one.
+const PLANS_WITHOUT_RESERVATION: u32 = 3;
 /// The field of the text, as answers and `override` name it.
 const TEXT: &str = "text";
 
@@ -152,6 +154,7 @@ pub struct Loader<'a> {
     request: Digest,
     plans: u32,
     contention: Option<Contention>,
+    reserved: ReservedIds,
     /// The places of the records whose protections it has affirmed.
     affirmed: BTreeSet<usize>,
 }
@@ -341,6 +344,12 @@ impl LoadPlan {
         Vec::from_iter(verdicts).into_iter().for_each(|(place, verdict)| self.withdraw(place, Ok(verdict)));
     }
 
+    /// The ids that this plan or a later one would write.
+    fn wanted_ids(&self) -> Vec<DocId> {
+        let is_wanted = |it: &LoadOutcome| it.is_written() || *it == LoadOutcome::Pending;
+        self.verdicts.iter().filter(|it| it.1.as_ref().is_ok_and(is_wanted)).map(|it| it.0.clone()).collect()
+    }
+
     /// Takes a record's document out.
     fn withdraw(&mut self, place: usize, verdict: Result<LoadOutcome>) {
         self.verdicts[place].1 = verdict;
@@ -408,6 +417,7 @@ impl<'a> Loader<'a> {
             request,
             plans: 0,
             contention: None,
+            reserved: ReservedIds::default(),
             affirmed: BTreeSet::new(),
         })
     }
@@ -456,6 +466,7 @@ impl<'a> Loader<'a> {
             return Ok(None);
         }
         let (planned, last_purge) = (plan.documents.len(), plan.last_purge);
+        let wanted = (self.plans >= PLANS_WITHOUT_RESERVATION).then(|| plan.wanted_ids());
         let loaded = match self.target.key() {
             Some(name) => Box::pin(self.commit_once(plan, &name)).await,
             None => self.commit_without_key(plan).await,
@@ -464,6 +475,10 @@ impl<'a> Loader<'a> {
             Err(conflict) if !conflict.ids.is_empty() => {
                 let changed = conflict.ids.into_iter().collect();
                 self.contention = (self.plans > 1).then_some(Contention { planned, changed });
+                if let Some(ids) = wanted {
+                    let ids = self.node.env.compute(0, move || IdHashes::of_all(ids.iter())).await;
+                    self.reserved.renew(&self.node.log, self.collection.id, ids).await;
+                }
                 Ok(None)
             }
             Err(error) if error.code == ErrorCode::Conflict && self.has_had_purge_after(last_purge) => {
@@ -754,7 +769,13 @@ impl<'a> Loader<'a> {
         let validated_for = Some(self.collection.id);
         let (unchanged_since, last_purge) =
             (Some(plan.snapshot), plan.last_purge.filter(|_| !write.changes.is_empty()));
-        let demands = Demands { unchanged_since, validated_for, last_purge, ..Demands::default() };
+        let demands = Demands {
+            unchanged_since,
+            validated_for,
+            last_purge,
+            has_reserved: self.reserved.is_in_force(),
+            ..Demands::default()
+        };
         self.node.commit_write(self.target, write, key, demands).await
     }
 }

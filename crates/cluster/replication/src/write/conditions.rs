@@ -13,15 +13,17 @@ use tideline_state::{
 };
 
 use super::group::Group;
-use crate::Writer;
 use crate::history::scopes::LinkedWrite;
 use crate::parts::Split;
+use crate::{ReservedIds, Writer};
 
 /// How often a write's preconditions are checked at most. They have to be checked again if another write to one
 /// of its documents came in between.
 const MAX_CHECKS: u64 = 16;
 /// Likewise for its links, which only a rival that moves one of its documents to another scope outdates.
 const MAX_LINKINGS: u64 = 32;
+/// A write reserves its ids once so many of its checks have been overtaken.
+const CHECKS_WITHOUT_RESERVATION: u64 = 3;
 
 /// Checks a write's preconditions against a cluster state that is no older than the request. If they must
 /// still hold at the commit, it returns what it looked at. It is repeated in any case if one of the write's
@@ -211,7 +213,8 @@ impl Writer {
         is_last_round: bool,
         group: &mut Group,
     ) -> Result<Outcome> {
-        let mut checks = 1;
+        let (mut checks, mut reserved, collection) = (1, ReservedIds::default(), commit.collection);
+        let reservable = commit.ids.as_ref();
         loop {
             let mut commit = commit.clone();
             if let Some(checker) = &mut checker {
@@ -229,6 +232,9 @@ impl Writer {
             match group.commit(&self.log, command(commit)).await? {
                 Err(Refusal::Overtaken(_)) if checks < MAX_CHECKS => checks += 1,
                 outcome => return Ok(outcome),
+            }
+            if let Some(ids) = reservable.filter(|_| checks > CHECKS_WITHOUT_RESERVATION) {
+                Box::pin(reserved.renew(&self.log, collection, ids.clone())).await;
             }
             tokio::time::sleep(Duration::from_millis(self.env.random() % (checks * checks))).await;
         }

@@ -18,6 +18,7 @@ mod notes;
 mod pieces;
 mod rejoining;
 mod remains;
+mod reservations;
 mod revived;
 mod salvage;
 mod splits;

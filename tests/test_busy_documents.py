@@ -1,16 +1,13 @@
-"""A known issue: writes should get past reviewers who keep tagging their documents."""
+"""Writes get past reviewers who keep tagging their documents."""
 
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from test_sign_on import send
 from test_small_requests import MAIL, key_with, make_mail, must
 from test_strangers_and_audit import Node
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see README.md")
 UNMARKED = {"not": {"eq": {"to": "counsel"}}}
 
 
