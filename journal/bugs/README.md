@@ -716,6 +716,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [The question about deletions told of an id's hidden past](access/bug-d-deletions-of-a-hidden-past.md)
 - [Questions about deletions took a node past its memory limit](access/bug-d-deletions-past-the-memory-limit.md)
 - [A flood of connections from many addresses keeps new clients out](access/bug-d-flood-locks-the-porch.md)
+- [One client could take all of a node's connections, or all its room for bodies](access/bug-one-client-takes-all-connections.md)
 - [A flood of silent connections kept new clients out](access/bug-d-flood-of-silent-connections.md)
 - [The HTTP/2 requests of a client with a key took a node past its memory limit](access/bug-d-headers-with-a-key.md)
 - [Health checks lost their HTTP/2 connection](access/bug-d-health-checks-cut-off.md)

@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::budget::ORDINARY_BYTES;
+use crate::shares::Shares;
 use crate::weighing::{COPIES, SMALL_SHARE_BYTES, most_body_bytes, reserve_for_parsing};
 
 /// The time allowed for a whole body, so that a sender that stalls can't keep its memory for ever.
@@ -35,8 +36,10 @@ const MAX_LOOSE_CHUNKS: usize = 16;
 /// A chunk below this size is copied at once, since what it keeps alive would be far more than it is charged.
 const SMALL_CHUNK_BYTES: usize = 8 << 10;
 
-/// The limit on a large machine. A smaller node uses a quarter of its memory instead.
+/// The limit for one API key or person, on a large machine. A smaller node uses a quarter of its memory instead.
 const BUDGET_BYTES: usize = 1 << 30;
+/// All together may take this fraction more, so that one can't keep the others out.
+const SPARE_DIVISOR: usize = 8;
 /// The largest share of a search that is not weighed again before it is parsed.
 const MOST_INLINE_SHARE_BYTES: usize = 40 * INLINE_BYTES;
 
@@ -46,6 +49,7 @@ const MOST_INLINE_SHARE_BYTES: usize = 40 * INLINE_BYTES;
 pub struct BodyMemory {
     free: Arc<Semaphore>,
     all_bytes: usize,
+    by_key: Arc<Shares<u64>>,
     /// The shares that are still of an ordinary size.
     ordinary: ByteAccount,
     /// No body is charged more than this. An estimate can exceed the whole limit, yet every legal
@@ -67,6 +71,8 @@ pub struct BodyMemory {
 /// The memory reserved for one body. Keep it for as long as anything parsed from the body lives.
 pub struct BodyReservation {
     permits: OwnedSemaphorePermit,
+    /// As many, of its key's share.
+    of_key: OwnedSemaphorePermit,
     ordinary: Charge,
     memory: Charge,
     parsed: Held,
@@ -94,10 +100,11 @@ impl BodyMemory {
 
     fn new(memory: &Memory, scheduler: Scheduler, weigh: fn(&[u8]) -> usize) -> Self {
         let bytes = within_limit(BUDGET_BYTES, memory);
-        let free = Arc::new(Semaphore::new(bytes));
+        let all_bytes = bytes + bytes / SPARE_DIVISOR;
         Self {
-            free,
-            all_bytes: bytes,
+            free: Arc::new(Semaphore::new(all_bytes)),
+            all_bytes,
+            by_key: Arc::new(Shares::new(bytes)),
             ordinary: ByteAccount::default(),
             max_share_bytes: bytes / 4 * 3,
             memory: memory.clone(),
@@ -171,7 +178,14 @@ impl BodyMemory {
         let mut received = Received::default();
         let memory = if self.is_charged { self.memory.charge(0) } else { self.memory.nothing_for_clients() };
         let ordinary = self.ordinary.charge(0);
-        let mut share = BodyReservation { permits: self.take(0)?, ordinary, memory, parsed: Held::default() };
+        let of_key = take_from(&self.by_key.of(RequestContext::current().account.key), 0)?;
+        let mut share = BodyReservation {
+            permits: take_from(&self.free, 0)?,
+            of_key,
+            ordinary,
+            memory,
+            parsed: Held::default(),
+        };
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(unreadable)?;
             if received.length + chunk.len() > self.max_body_bytes {
@@ -187,7 +201,9 @@ impl BodyMemory {
     /// Reserves for a `chunk` that brings its body to `length` bytes.
     fn grow(&self, share: &mut BodyReservation, chunk: &[u8], length: usize) -> Result<()> {
         let bytes = (self.weigh)(chunk);
-        share.permits.merge(self.take(bytes.min(self.max_share_bytes - share.permits.num_permits()))?);
+        let counted = bytes.min(self.max_share_bytes - share.permits.num_permits());
+        share.of_key.merge(take_from(share.of_key.semaphore(), counted)?);
+        share.permits.merge(take_from(&self.free, counted)?);
         let share_bytes = share.permits.num_permits() as u64;
         share.ordinary.resize(if share_bytes <= ORDINARY_BYTES { share_bytes } else { 0 });
         let more = if self.is_charged { self.charge(share, bytes)? } else { self.hold(share, length)? };
@@ -220,10 +236,10 @@ impl BodyMemory {
         }
         (self.all_bytes - self.free.available_permits() - share.permits.num_permits()) as u64
     }
+}
 
-    fn take(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
-        self.free.clone().try_acquire_many_owned(bytes as u32).map_err(|_| spent())
-    }
+fn take_from(free: &Arc<Semaphore>, bytes: usize) -> Result<OwnedSemaphorePermit> {
+    free.clone().try_acquire_many_owned(bytes as u32).map_err(|_| spent())
 }
 
 fn spent() -> Error {
@@ -385,6 +401,23 @@ mod tests {
         let bodies = BodyMemory::for_searches_and_settings(&memory, Scheduler::new(1));
         for (mib, code) in [(20, ErrorCode::Overloaded), (30, ErrorCode::TooLarge)] {
             assert_eq!(bodies.receive(Body::from(vec![b' '; mib << 20])).await.err().unwrap().code, code);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_key_that_has_filled_its_room_keeps_no_other_out() {
+        for kind in [BodyMemory::for_writes, BodyMemory::for_searches_and_settings] {
+            let (bodies, mut held) = (kind(&Memory::new(256 << 20), Scheduler::new(1)), Vec::new());
+            let receive = |key, user: usize| {
+                let context =
+                    RequestContext::new(tideline_scheduler::Account::new(key, &user.to_string(), 1));
+                context.scope(bodies.receive(Body::from(vec![b' '; 20_000])))
+            };
+            while let Ok((_, share)) = receive("greedy", held.len()).await {
+                held.push(share);
+            }
+            assert_eq!(held.iter().map(|share| share.permits.num_permits()).sum::<usize>() >> 20, 63);
+            assert!(receive("other", 0).await.is_ok());
         }
     }
 

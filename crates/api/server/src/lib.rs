@@ -21,6 +21,7 @@ mod oidc;
 mod reply;
 mod responses;
 mod routes;
+mod shares;
 mod shedding;
 mod weighing;
 

@@ -5,6 +5,7 @@ mod buffers;
 mod connection;
 mod intake;
 mod names;
+mod places;
 mod socket;
 mod stranger;
 mod streams;
@@ -25,8 +26,8 @@ use tideline_runtime::{Failures, Memory};
 use tideline_scheduler::Admission;
 use tideline_transport::{Lobby, Porch};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -40,6 +41,7 @@ use connection::Connection;
 pub(crate) use connection::ThreadWait;
 use intake::RequestMemory;
 pub(crate) use names::{NAMES_IN_QUERIES, describe_names_in_queries};
+use places::Places;
 pub(crate) use streams::{Streams, reserve_read_ahead};
 
 /// How many connections may wait to be accepted. Beyond that the kernel drops the SYN, and the
@@ -52,8 +54,6 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 const STRANGERS_DIVISOR: u64 = 16;
 /// Those that have sent nothing, or wait to be read, share this fraction besides.
 const PORCH_DIVISOR: u64 = 32;
-/// While all places are taken, an idle connection is looked for this often.
-const MAKE_WAY_EVERY: Duration = Duration::from_millis(20);
 /// What a connection is taken to hold before it has sent anything, and how much more with TLS.
 const CONNECTION_BYTES: u64 = 64 << 10;
 const TLS_BYTES: u64 = 128 << 10;
@@ -63,8 +63,10 @@ const TIME_TO_SHOW_KEY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Limits {
-    /// The limit on open connections. Further ones wait to be accepted.
+    /// The limit on the open connections of one address. Further ones wait.
     connections: usize,
+    /// So many more are kept for other addresses.
+    spare: usize,
     /// The limit on HTTP/2 requests in flight, over all authenticated connections. Further ones are
     /// refused.
     streams: usize,
@@ -75,7 +77,8 @@ struct Limits {
 
 /// The idle timeout is longer than the 90 s for which common clients keep a connection. The client
 /// therefore closes it first, and never sends a request just as the node hangs up.
-const LIMITS: Limits = Limits { connections: 8192, streams: 16_384, idle: Duration::from_secs(100) };
+const LIMITS: Limits =
+    Limits { connections: 8192, spare: 1024, streams: 16_384, idle: Duration::from_secs(100) };
 
 /// A bound socket for the HTTP API, with or without TLS.
 pub struct Listener {
@@ -89,11 +92,15 @@ impl Listener {
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        // Clients may take only half of the file descriptors, so that the node can still open its
+        // Clients may take only five eighths of the file descriptors, so that the node can still open its
         // files and reach its peers.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let connections = (descriptors / 2).min(LIMITS.connections as u64) as usize;
-        Ok(Self { listener: socket.listen(BACKLOG)?, tls: None, limits: Limits { connections, ..LIMITS } })
+        Ok(Self {
+            listener: socket.listen(BACKLOG)?,
+            tls: None,
+            limits: Limits { connections, spare: connections.div_ceil(8), ..LIMITS },
+        })
     }
 
     /// Turns on TLS. Both files are in PEM, and `chain` begins with the node's own certificate.
@@ -126,13 +133,13 @@ impl Listener {
         memory: &Memory,
         admission: &Admission,
     ) -> ! {
-        let places = Arc::new(Semaphore::new(self.limits.connections));
         let stream_permits = Arc::new(Semaphore::new(self.limits.streams));
         let request_memory = RequestMemory::new(memory);
         let buffers = Buffers::new(memory.clone());
         let lobby = Lobby::new(memory.limit_bytes() / STRANGERS_DIVISOR, TIME_TO_SHOW_KEY);
         let seat_bytes = CONNECTION_BYTES + if self.tls.is_some() { TLS_BYTES } else { 0 };
         let porch = Porch::new(memory.limit_bytes() / PORCH_DIVISOR, lobby, seat_bytes);
+        let mut places = Places::new(self.limits.connections, self.limits.spare, porch);
         loop {
             let (stream, from) = match self.listener.accept().await {
                 Ok(accepted) => accepted,
@@ -146,27 +153,18 @@ impl Listener {
                 }
             };
             admission.note_connection();
-            let place = take_place(&places, &porch).await;
-            let ticket = porch.enter(from.ip()).await;
+            let Some(entry) = places.enter(from.ip()).await else { continue };
             let (router, stopping) = (router.clone(), stopping.clone());
             let (stream_permits, request_memory) = (stream_permits.clone(), request_memory.clone());
             let (buffers, idle) = (buffers.clone(), self.limits.idle);
             let connection =
                 Connection { from, router, stream_permits, request_memory, buffers, idle, stopping };
             let tls = self.tls.clone();
-            tasks.spawn(async move { (connection.run(stream, ticket, tls).await, place) });
-        }
-    }
-}
-
-/// Waits for one of the places for connections. Those that stay without a key have to give theirs up.
-async fn take_place(places: &Arc<Semaphore>, porch: &Porch) -> OwnedSemaphorePermit {
-    loop {
-        if places.available_permits() == 0 {
-            porch.make_way();
-        }
-        if let Ok(Ok(place)) = timeout(MAKE_WAY_EVERY, places.clone().acquire_owned()).await {
-            return place;
+            tasks.spawn(async move {
+                if let Some((ticket, _place)) = connection.stopping.run_until_cancelled(entry).await {
+                    connection.run(stream, ticket, tls).await;
+                }
+            });
         }
     }
 }

@@ -151,3 +151,26 @@ async fn idle_strangers_that_hold_every_place_make_way_for_a_client() {
         member.send("/login").await.unwrap().await.unwrap();
     }
 }
+
+/// The hog has shown a key, its requests never end, and it has more connections waiting than the queue holds.
+#[tokio::test]
+async fn an_address_that_has_all_its_places_waits_and_keeps_no_other_out() {
+    let address = start(Limits { connections: 2, spare: 1, idle: 2 * LONG, ..LIMITS }).await;
+    let mut held = Vec::new();
+    for _ in 0..2 {
+        let hog = Http2Client::connect(address).await;
+        hog.send("/login").await.unwrap().await.unwrap();
+        held.push((hog.send("/endless").await.unwrap(), hog));
+    }
+    let mut asking = Vec::new();
+    for host in [1, 1, 1, 2] {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        asking.push(socket.connect(address).await.unwrap());
+        asking.last_mut().unwrap().write_all(b"GET /login HTTP/1.1\r\n\r\n").await.unwrap();
+    }
+    assert_eq!(timeout(LONG, asking[3].read_u8()).await.unwrap().unwrap(), b'H');
+    assert!(timeout(SHORT, asking[0].read_u8()).await.is_err());
+    held[0].1.connection.abort();
+    assert_eq!(timeout(LONG, asking[0].read_u8()).await.unwrap().unwrap(), b'H');
+}
