@@ -82,7 +82,6 @@ def test_a_proxys_refusal_of_a_large_body_leaves_python_in_no_doubt() -> None:
             tideline.Client(url).collection("c").upload(RECORDS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see README.md")
 def test_python_reads_the_last_answer_of_a_connection_that_a_proxy_ends() -> None:
     with behind_nginx("http2", "keepalive_requests 1;") as url:
         try:

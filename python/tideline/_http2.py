@@ -3,7 +3,7 @@
 import asyncio
 import threading
 from collections import Counter
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Mapping
 from contextlib import aclosing
 from functools import partial
 from queue import SimpleQueue
@@ -15,6 +15,10 @@ T = TypeVar("T")
 
 #: A body up to this size fits the least window of HTTP/2, and so never waits for a larger one.
 LARGEST_SHARING_BODY = 32 << 10
+#: A request with this extension gets a connection of its own, on which its answer outlasts a GOAWAY.
+ONE_TRY = "tideline.one_try"
+FRAME_HEAD_BYTES = 9
+GOAWAY = 7
 
 
 class Http2Client:
@@ -35,11 +39,20 @@ class Http2Client:
         self._thread.start()
 
     def request(
-        self, method: str, url: str, *, headers: httpx.Headers, content: bytes | None, timeout: httpx.Timeout
+        self,
+        method: str,
+        url: str,
+        *,
+        headers: httpx.Headers,
+        content: bytes | None,
+        timeout: httpx.Timeout,
+        extensions: Mapping[str, Any],
     ) -> httpx.Response:
         if self._loop.is_closed():
             raise RuntimeError("the client has been closed")
         request = self._http.build_request(method, url, headers=headers, content=content, timeout=timeout)
+        if extensions.get(ONE_TRY):
+            return self._run(self._send_on_new_connection(request))
         is_large = len(content or b"") > LARGEST_SHARING_BODY
         return self._run(self._send_alone(request) if is_large else self._send_shared(request))
 
@@ -66,6 +79,16 @@ class Http2Client:
             return await client.send(request)
         finally:
             self._free.append(client)
+
+    async def _send_on_new_connection(self, request: httpx.Request) -> httpx.Response:
+        async def note_step(step: str, details: Mapping[str, Any]) -> None:
+            last = "start_tls" if request.url.scheme == "https" else "connect_tcp"
+            if step == f"connection.{last}.complete":
+                _hide_goaways(details["return_value"])
+
+        request.extensions["trace"] = note_step
+        async with self._new_client() as client:
+            return await client.send(request)
 
     def close(self) -> None:
         if self._loop.is_closed():
@@ -103,6 +126,26 @@ class Http2Client:
         if task.cancelled():
             raise RuntimeError("the client has been closed")
         return task.result()
+
+
+def _hide_goaways(stream: Any) -> None:
+    """A proxy may send that frame before its last answer, and httpx reads nothing after it.
+
+    A connection for one request loses nothing by this: if no answer is to come, the proxy closes it.
+    """
+    read, unread = stream.read, bytearray()
+
+    async def read_frames(max_bytes: int, timeout: float | None = None) -> bytes:
+        frames = bytearray()
+        while not frames and (chunk := await read(max_bytes, timeout)):
+            unread.extend(chunk)
+            while len(unread) >= (length := FRAME_HEAD_BYTES + int.from_bytes(unread[:3])):
+                if unread[3] != GOAWAY:
+                    frames.extend(unread[:length])
+                del unread[:length]
+        return bytes(frames)
+
+    stream.read = read_frames
 
 
 async def _send(client: httpx.AsyncClient, request: httpx.Request) -> httpx.Response:

@@ -4,6 +4,7 @@ Every call is written once, as a coroutine that waits only through an `Io`. `Blo
 and never suspends, so `finish` can run such a coroutine to its end without an event loop.
 """
 
+import copy
 import os
 import ssl
 import threading
@@ -19,7 +20,7 @@ import anyio
 import httpx
 
 from ._http1 import Http1Transport
-from ._http2 import Http2Client
+from ._http2 import ONE_TRY, Http2Client
 from .errors import NoAnswer, NotSent
 
 T = TypeVar("T")
@@ -63,6 +64,7 @@ class BlockingIo:
         self._trust, self._uses_http2 = trust, http2
         self._pools = {os.getpid(): self._new_pool()}
         self._plain = BlockingIo(trust, http2=False) if http2 else None
+        self._extensions: dict[str, bool] = {}
 
     def _new_pool(self) -> Http2Client | httpx.Client:
         if self._uses_http2:
@@ -86,7 +88,9 @@ class BlockingIo:
         timeout = httpx.Timeout(timeout_s, connect=CONNECT_TIMEOUT_S)
         encoded = httpx.Headers(headers, encoding="utf-8")
         try:
-            response = self._http.request(method, url, headers=encoded, content=content, timeout=timeout)
+            response = self._http.request(
+                method, url, headers=encoded, content=content, timeout=timeout, extensions=self._extensions
+            )
         except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as fault:
             raise NotSent(f"can't reach {url}: {fault}") from fault
         # With HTTP/2 over TLS, httpx lets the errors of the layers beneath it through.
@@ -95,12 +99,15 @@ class BlockingIo:
         return response.status_code, response.headers, response.content
 
     async def for_one_try(self, node: str) -> "BlockingIo":
-        """With HTTP/2, httpx loses the answer if a proxy ends the connection. Some speak nothing else."""
-        if self._plain:
-            with suppress(NotSent, NoAnswer):
-                await self._plain.request("GET", f"{node}/livez", {}, None, CONNECT_TIMEOUT_S)
-                return self._plain
-        return self
+        """A shared connection of HTTP/2 loses answers if a proxy ends it. Some speak nothing else."""
+        if not self._plain:
+            return self
+        with suppress(NotSent, NoAnswer):
+            await self._plain.request("GET", f"{node}/livez", {}, None, CONNECT_TIMEOUT_S)
+            return self._plain
+        view = copy.copy(self)
+        view._extensions = {ONE_TRY: True}
+        return view
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
