@@ -898,7 +898,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A nearly full node never reran an old receipt](memory-and-time/bug-full-node-refuses-old-receipts.md)
 - [The test of backup requests depended on its random draws](memory-and-time/bug-backup-test-depends-on-its-draws.md)
 - [The shares that clients are assured of took a full node past its memory limit](memory-and-time/bug-answers-pass-a-full-nodes-limit.md)
-- [A checked write starves beside a document that keeps changing (open)](memory-and-time/bug-checked-write-starves.md)
+- [A checked write starved beside a document that keeps changing](memory-and-time/bug-checked-write-starves.md)
 - [Ctrl-C could hang the blocking client for ever](memory-and-time/bug-ctrl-c-hangs-the-client.md)
 - [Searches of old snapshots stopped all writes to a node](memory-and-time/bug-history-stops-writes.md)
 - [Over HTTP/2, a search waited for another request's timeout](memory-and-time/bug-http2-ignores-the-timeout.md)

@@ -11,5 +11,5 @@
 **Test.** `test_a_key_that_is_replaced_before_the_log_has_any_hash_stays_replaced`.
 
 **What is left.** The same model found that a hash which is changed on one node, in the very restart that leaves 0.8.0, replaces nothing. That release wrote no mark, so the node looks just like one with an outdated configuration,
-whose hash must not count. Taking the odd hash for the newer would revive replaced keys, and refusing to start would stop every upgrade with such a node. No cure was built.
+whose hash must not count. Taking the odd hash for the newer would revive replaced keys, and refusing to start would stop every upgrade with such a node. To give both hashes up would be safe either way, but then an outdated configuration would lock the operator out, and it is promised to count for nothing. No cure was built.
 `test_a_hash_that_is_changed_on_one_node_in_an_upgrade_from_0_8_replaces_the_key` is expected to fail.

@@ -18,4 +18,6 @@ Only the log knew the lost collection's name and holds. It may have been the sam
 The files are the same in both histories. P54 wants the content erased in the first, and P13 and P56 want it kept in the second, so only the operator can decide.
 [Files from before version 5](bug-purge-misses-old-kept-replicas.md) have an entry of their own.
 
+To write the name and the holds into the files would not settle it either: a node may have been cut off before the hold was placed.
+
 To refuse every purge until the operator has decided was considered, and not built. It would leave the document searchable, where today it is erased from all that is served and `erasing` names the rest. Neither way reports an erasure that has not happened.
