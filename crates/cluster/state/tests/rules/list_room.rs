@@ -1,6 +1,6 @@
 //! The room that a patch has found in a list of keywords.
 
-use tideline_model::{DocId, Version};
+use tideline_model::DocId;
 
 use super::*;
 
@@ -25,8 +25,7 @@ fn a_patch_is_sent_back_only_if_its_rivals_together_can_have_taken_its_room() {
         (&[("b", Some(60_000)), ("c", None)], true),
     ];
     for (rivals, is_taken) in cases {
-        let mut story = Story::new();
-        assert!(story.state.version() >= Version::V8);
+        let mut story = Story::new().at_version_8();
         add(&mut story, "a", Some(100), None).unwrap();
         let room = story.cases().list_room(["tags".into()].into(), 10);
         for &(id, growth) in rivals {

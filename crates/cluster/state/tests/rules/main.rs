@@ -53,6 +53,15 @@ impl Story {
         story
     }
 
+    fn at_version_8(mut self) -> Self {
+        for node in Vec::from_iter(self.state.nodes().map(|it| it.spec.id)) {
+            let (replaces, supports) = (self.state.incarnation(node), tideline_model::Version::V8);
+            self.log(&Command::Register { node, replaces, nonce: 0, supports }).unwrap();
+        }
+        self.log(&Command::RaiseVersion(tideline_model::Version::V8)).unwrap();
+        self
+    }
+
     fn log(&mut self, command: &Command) -> Outcome {
         self.length += 1;
         let at = self.state.position_of(self.length);

@@ -224,10 +224,7 @@ fn keys_have_their_chains_from_version_5_on_also_when_they_are_restored() {
 
 /// How much more memory one key with a long answer takes after each of three drops and restores.
 fn growth_of_keys() -> [u64; 3] {
-    let mut story = Story::with_nodes([(0, 0)]);
-    let (node, replaces) = (NodeId(1), story.state.incarnation(NodeId(1)));
-    story.log(&Command::Register { node, replaces, nonce: 0, supports: Version::V8 }).unwrap();
-    story.log(&Command::RaiseVersion(Version::V8)).unwrap();
+    let mut story = Story::with_nodes([(0, 0)]).at_version_8();
     story.create(Some(1), None).unwrap();
     let answer = Some(tideline_state::KeptAnswer::new(vec![7; 10_000]));
     let commit = Commit { answer, ..story.commit_on(&[1]) };
@@ -253,7 +250,7 @@ fn a_drop_and_a_restore_keep_each_key_once() {
 
 #[test]
 fn the_drop_of_an_unfinished_restore_frees_the_keys_of_another_cluster() {
-    let [mut first, mut second] = [(); 2].map(|()| Story::with_nodes([(0, 0)]));
+    let [mut first, mut second] = [(); 2].map(|()| Story::with_nodes([(0, 0)]).at_version_8());
     first.create(Some(1), None).unwrap();
     let answer = Some(tideline_state::KeptAnswer::new(vec![7; 10_000]));
     first.commit(&Commit { answer, ..first.commit_on(&[1]) }).unwrap();
