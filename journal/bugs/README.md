@@ -932,5 +932,5 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A few searches silence a node](memory-and-time/bug-squares-in-validation.md)
 - [After many tags a node can't start within its limit](memory-and-time/bug-tags-keep-a-node-from-starting.md)
 - [A load that fits is refused, for as long as it keeps trying](memory-and-time/bug-threads-keep-freed-memory.md)
-- [Six kinds of read took more memory than they reserved (partly open)](memory-and-time/bug-unreserved-in-the-sweep.md)
+- [Six kinds of read took more memory than they reserved](memory-and-time/bug-unreserved-in-the-sweep.md)
 - [The look for copies read a segment hundreds of times](memory-and-time/bug-look-for-copies-runs-away.md)

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tideline_model::{
-    AccessFilter, Answer, Details, Digest, DocId, Error, ErrorCode, Filter, Held, LeftOut, NodeId, Query,
-    RankKey, Ranking, Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot, StatedStatistics,
-    Statistics, TextQuery, Value,
+    AccessFilter, Answer, Details, Digest, DocId, Document, Error, ErrorCode, Filter, Held, LeftOut, NodeId,
+    Query, RankKey, Ranking, Result, Room, Rrf, Scope, Search, ShardId, ShardQuery, Snapshot,
+    StatedStatistics, Statistics, TextQuery, Value,
 };
 use tideline_protocol::{
     Gather, Ranked, Ranker, RankingGoal, RoundPlan, ShardRequest, ShardTarget, Task, fuse,
@@ -42,8 +42,6 @@ const QUICK_FUSION_HITS: usize = 2048;
 
 /// The sort value of `after` is held in hex: in the query, in the query of a page, and in its task.
 const AFTER_COPIES: usize = 6;
-/// What a fetched document takes for the map of its attributes, however little is in it.
-const ATTRIBUTE_MAP_BYTES: usize = 768;
 
 pub(crate) struct Coordinator<'a> {
     pub searcher: &'a Searcher,
@@ -269,7 +267,7 @@ impl<'a> Coordinator<'a> {
             self.trace.profile().hits_without_cutoff = None;
         }
         if search.include.attributes {
-            self.keep(self.room.hold(ATTRIBUTE_MAP_BYTES * keys.len())?);
+            self.keep(self.room.hold(Document::ATTRIBUTE_MAP_BYTES * keys.len())?);
         }
         let hits = async {
             match search.include.passage {

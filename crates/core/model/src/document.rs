@@ -113,6 +113,9 @@ pub enum Presence {
 }
 
 impl Document {
+    /// What the map of its attributes takes in memory, however little is in it.
+    pub const ATTRIBUTE_MAP_BYTES: usize = 768;
+
     /// Its vector, or those of its passages in their order.
     pub fn vectors(&self) -> impl Iterator<Item = &[f32]> + Clone {
         self.vector.as_deref().into_iter().chain(self.passages.iter().map(|passage| &passage.vector[..]))
@@ -190,6 +193,13 @@ fn upsert_digest(id: &DocId, content: Digest) -> Digest {
 }
 
 impl Change {
+    /// What it takes in memory besides its content. That is most of what a tiny document takes.
+    pub fn overhead_bytes(&self) -> usize {
+        const ATTRIBUTE_BYTES: usize = 64;
+        let attributes = self.document().map_or(0, |document| document.attributes.len());
+        size_of::<Self>() + attributes.min(1) * Document::ATTRIBUTE_MAP_BYTES + attributes * ATTRIBUTE_BYTES
+    }
+
     /// The size of a patch's edit if the `other` change holds the very same one, which then takes its room only once.
     pub fn bytes_shared_with(&self, other: Option<&Self>) -> usize {
         let both = self.patch().zip(other.and_then(Self::patch));

@@ -8,11 +8,8 @@ use tideline_model::{Author, Change, Digest, DocId, Document, HistoryPage, Resul
 
 use crate::purge::ChangeRef;
 use crate::segment::{AuthorReader, CHAINS, Kind, PARTS, Segment};
-use crate::sweep::{Batch, CHANGE_BYTES, Sweep};
+use crate::sweep::{Batch, Sweep};
 use crate::{View, purge};
-
-/// Every change, and every attribute, counts as at least this in a page of history.
-const PER_FIELD: usize = CHANGE_BYTES as usize;
 
 impl View {
     /// The name of the part that brought each of these writes. Those that programs up to 0.6.0 applied have none.
@@ -185,7 +182,7 @@ impl View {
             readers[place as usize].id(ordinal).map(|id| (DocId::from(id), place, ordinal))
         });
         // Each change counts for something, so the piece is full before it has taken this many.
-        let enough = (bytes / PER_FIELD + 2).min(write.len());
+        let enough = (bytes / size_of::<Change>() + 2).min(write.len());
         let lowest = named
             .process_results(|all| all.filter(|it| Some(&it.0) > after_id.as_ref()).k_smallest(enough))?;
         let (mut page, mut piece, mut size) =
@@ -239,7 +236,8 @@ fn writes_within(
 }
 
 pub(crate) fn rough_bytes(change: &Change) -> usize {
-    let content = |document: &Document| document.total_bytes() + PER_FIELD * document.attributes.len();
     let edit = change.patch().map_or(0, |patch| patch.edit.bytes());
-    PER_FIELD + edit + change.document().map_or(change.id().as_str().len(), content)
+    change.overhead_bytes()
+        + edit
+        + change.document().map_or(change.id().as_str().len(), Document::total_bytes)
 }

@@ -122,7 +122,10 @@ pub async fn read(
         false => replication.history.page(&name, after, through).await?,
     };
     let changes = writes.iter().flat_map(|(_, write)| &write.changes);
-    let bytes = changes.map(|it| it.id().as_str().len() + it.document().map_or(0, document_bytes)).sum();
+    let bytes =
+        changes.clone().map(|it| it.id().as_str().len() + it.document().map_or(0, document_bytes)).sum();
+    // The answer's share covers only the content, and the page is held twice over while it is converted.
+    let _memory = app.node.env.memory.charge(2 * changes.map(|it| it.overhead_bytes() as u64).sum::<u64>());
     let body = move || {
         let writes = writes.into_iter().map(ArchivedWrite::from).collect();
         to_json(&HistoryBody { writes, through, through_id, purged: purged.into_iter().collect() })

@@ -102,9 +102,8 @@ fn more_documents() {
     });
 }
 
-/// This is expected to fail. A page is charged by its size, and tiny documents with attributes take several times that.
+/// Tiny documents with attributes take several times their size.
 #[test]
-#[should_panic(expected = "[Unreserved]")]
 fn more_documents_in_a_page_of_history() {
     let read = |size| {
         let node = &mut Driver::start();

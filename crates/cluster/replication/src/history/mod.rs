@@ -188,7 +188,7 @@ impl History {
 
 fn bytes_of(write: &Write) -> u64 {
     let shared: usize = write.changes.windows(2).map(|pair| pair[1].bytes_shared_with(pair.first())).sum();
-    (write.total_bytes() - shared + write.changes.len() * size_of::<Change>()) as u64
+    (write.total_bytes() - shared + write.changes.iter().map(Change::overhead_bytes).sum::<usize>()) as u64
 }
 
 impl JoinedPages {
