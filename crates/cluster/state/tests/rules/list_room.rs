@@ -16,7 +16,7 @@ fn add(story: &mut Story, id: &str, growth: Option<usize>, room: Option<&ListRoo
 
 #[test]
 fn a_patch_is_sent_back_only_if_its_rivals_together_can_have_taken_its_room() {
-    let cases: [(&[(&str, Option<usize>)], bool); 6] = [
+    let cases: [(&[_], bool); 6] = [
         (&[("a", Some(10))], true),
         (&[("a", Some(11))], false),
         (&[("a", Some(1)); 10], true),
