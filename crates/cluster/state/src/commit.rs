@@ -58,7 +58,7 @@ pub struct Commit {
     pub list_growth: Option<usize>,
     /// The commit is refused if other writes may have taken this room. This needs version 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub list_room: Option<Box<crate::ListRoom>>,
+    pub list_room: Option<Box<ListRoom>>,
     /// If the write consists only of patches, the attributes that they change.
     pub patched: Option<AttributeBits>,
     /// What is remembered with the idempotency key, in place of `digest`, to recognise a retry. A write with
@@ -71,6 +71,15 @@ pub struct Commit {
     /// Overrides [`crate::ShardState::MAX_PENDING`], so that a simulation can reach that limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_pending: Option<usize>,
+}
+
+/// What a write's patches need of the lists that they add to. See the module `list_room`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ListRoom {
+    pub(crate) checked_at: Snapshot,
+    pub(crate) names: BTreeSet<String>,
+    /// No list can lack the room while the collection's sum is at most this.
+    pub(crate) growth_through: u64,
 }
 
 /// A request that makes some writes late, if they are dated before it.

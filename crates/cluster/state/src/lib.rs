@@ -72,8 +72,8 @@ pub use command::{
     CheckpointProgress, Command, Emptying, Outcome, Refusal, RestoreBatch, ScopeCommand, Ticket,
 };
 pub use commit::{
-    AttributeBits, Commit, Credential, IdBits, IdempotencyHash, KeptAnswer, KeptKey, PartCopies, ScopeLinks,
-    TakeBack,
+    AttributeBits, Commit, Credential, IdBits, IdempotencyHash, KeptAnswer, KeptKey, ListRoom, PartCopies,
+    ScopeLinks, TakeBack,
 };
 pub use credentials::{
     AccessCopy, AccessStep, ApiKey, COPIED_KEYS_MARK, KeysAndGrants, Safeguard, SignerRecord,
@@ -81,7 +81,6 @@ pub use credentials::{
 pub use id_hashes::IdHashes;
 pub use idempotency::{IdempotencyTable, TICK_INTERVAL};
 pub use life_records::{Backup, DatedHolds, Holds, Life, LifeStep, Promotion, Stage};
-pub use list_room::ListRoom;
 pub use model_sketch::ModelSketch;
 pub use moment::{ClusterId, LeaderEpoch, LogPlace, Moment};
 pub use node::{HAS_BEEN_REMOVED, Incarnation, NodeSpec, NodeState};
@@ -91,8 +90,7 @@ pub use planner::{
     Absence, AbsenceJudge, Conditions, Health, MoveLimit, SAFE_VOTERS, Silence, Workload, Workloads,
     ZoneLoss, can_move_to_erase, plan_moves, plan_voters, spread_votes, zone_losses,
 };
-pub use recent_ids::Concern;
-pub use reservations::Reservation;
+pub use recent_ids::{Concern, Reservation};
 pub use roll::{Roll, RollAnswers};
 pub use root_keys::{ConfiguredKey, Succession, SuccessionStep};
 pub use shard::{

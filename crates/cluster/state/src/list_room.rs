@@ -6,19 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-use tideline_model::{Snapshot, Value};
+use tideline_model::Value;
 
-use crate::{Collection, Commit};
-
-/// What a write's patches need of the lists that they add to.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ListRoom {
-    pub(crate) checked_at: Snapshot,
-    pub(crate) names: BTreeSet<String>,
-    /// No list can lack the room while the collection's sum is at most this.
-    growth_through: u64,
-}
+use crate::{Collection, Commit, ListRoom};
 
 impl Collection {
     /// Says that each of these lists has room for `spare` keywords besides those of the write, as of the last write.

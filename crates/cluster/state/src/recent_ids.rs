@@ -49,6 +49,16 @@ pub enum Concern<'a> {
     Moves,
 }
 
+/// The ids that a write has reserved. See the module `reservations`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reservation {
+    /// The position that made it.
+    pub number: Snapshot,
+    pub collection: CollectionId,
+    pub(crate) ids: IdHashes,
+    pub(crate) tick: u64,
+}
+
 /// The latest writes of all collections.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct RecentIds {

@@ -5,21 +5,11 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use tideline_model::{CollectionId, Snapshot};
 
-use crate::{ClusterState, IdHashes};
+use crate::{ClusterState, IdHashes, Reservation};
 
 const MAX_RESERVATIONS: usize = 256;
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Reservation {
-    /// The position that made it.
-    pub number: Snapshot,
-    pub collection: CollectionId,
-    ids: IdHashes,
-    tick: u64,
-}
 
 impl Reservation {
     pub fn may_cover(&self, ids: &IdHashes) -> bool {
