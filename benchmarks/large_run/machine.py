@@ -195,8 +195,10 @@ class Machine(Host):
         faults["emptied"] = self.emptied
         slots = fault_slots(self.options)
         for slot, (victim, name) in enumerate(slots):
-            sleep_until(phase.fault_time(slot))
+            # Asked at the fault's own time, a machine whose clock is behind could have succeeded the victim already.
+            sleep_until(phase.fault_time(slot) - 1)
             if self.is_victim(victim, name):
+                sleep_until(phase.fault_time(slot))
                 self.note(f"fault: {victim} {name}")
                 faults[name](time.time() + FAULT_SECONDS)
                 if name in ("killed", "emptied"):
