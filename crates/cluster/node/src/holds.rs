@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tideline_model::scope_chain::ScopeId;
 use tideline_model::{
-    Dated, DocId, Error, ErrorCode, Facet, Filter, Like, Ranking, Result, Scope, Search, Value,
+    Dated, DocId, Error, ErrorCode, Facet, Filter, Like, Ranking, Result, Scope, Search, Sent, Value, Version,
 };
 use tideline_replication::Checked;
 use tideline_search::Options;
@@ -38,22 +38,31 @@ impl Node {
         let found = any_addressee(&*self.log.read_index().await?, name)?.clone();
         found.require_own()?;
         // A request from before the placing that was released may be a copy of that. A later one is wanted.
-        sent.require_current(found.released_placing(&label), false, "the release of this hold")?;
-        let command = match found.schema.validate_scope(scope)? {
-            Some(scope) if scope.value.bytes() > MAX_SCOPE_BYTES => {
+        let require_current = |found: &Collection| {
+            sent.require_current(found.released_placing(&label), false, "the release of this hold")
+        };
+        require_current(&found)?;
+        let scope = found.schema.validate_scope(scope)?;
+        if let Some(scope) = scope.as_ref().filter(|it| found.hold_scopes.get(&label) != Some(&it.value)) {
+            if scope.value.bytes() > MAX_SCOPE_BYTES {
                 return Err(Error::invalid(format!(
                     "scope: that of a hold has at most {MAX_SCOPE_BYTES} bytes"
                 )));
             }
-            Some(scope) => {
-                if found.hold_scopes.get(&label) != Some(&scope.value) {
-                    Box::pin(self.require_well_spelt(&found, &scope)).await?;
+            Box::pin(self.require_well_spelt(&found, scope)).await?;
+        }
+        self.commit_planned(|now| {
+            let (collection, label, scope) = (found.id, label.clone(), scope.clone().map(|it| it.value));
+            now.any_collection(name.0).into_iter().try_for_each(|it| require_current(it))?;
+            Ok(match (sent, scope) {
+                (Sent::After(date), scope) if now.version() >= Version::V8 => {
+                    Command::PlaceDatedHold { collection, label, scope, date }
                 }
-                Command::PlaceHoldOnScope { collection: found.id, label, scope: scope.value }
-            }
-            None => Command::PlaceHold { collection: found.id, label },
-        };
-        self.commit(command).await.map(drop)
+                (_, Some(scope)) => Command::PlaceHoldOnScope { collection, label, scope },
+                (_, None) => Command::PlaceHold { collection, label },
+            })
+        })
+        .await
     }
 
     /// A hold may come before its scope's first document. But one on a scope that can get none, or beside a scope that

@@ -55,7 +55,8 @@ const VOTE_TIMEOUT: Duration = Duration::from_secs(20);
 const VOTE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How often a request plans its command anew, because others have changed what it saw, before it gives up.
-const MAX_PLANS: usize = 16;
+/// Of the grants that are set side by side, one succeeds in each round.
+const MAX_PLANS: usize = 128;
 
 /// What a node is started with. The first seven fields are explained in [`tideline_consensus::Config`].
 pub struct Config {
@@ -264,6 +265,15 @@ impl Node {
     }
 
     pub async fn drop_collection(&self, name: impl Into<Dated<&str>>) -> Result<()> {
+        self.drop_collection_if(name, |_| Ok(())).await
+    }
+
+    /// `check` sees the collection as of its last purge before the drop.
+    pub async fn drop_collection_if(
+        &self,
+        name: impl Into<Dated<&str>>,
+        check: impl Fn(&Collection) -> Result<()>,
+    ) -> Result<()> {
         let name @ Dated(_, sent) = name.into();
         let collection = any_addressee(&*self.log.read_index().await?, name)?.id;
         self.commit_planned(|cluster_state| {
@@ -278,6 +288,7 @@ impl Node {
                     false,
                     "a request to create, restore or hold the collection",
                 )?;
+                check(found)?;
             }
             Ok(Command::DropUnlessKept { collection, seen: cluster_state.position() })
         })
@@ -377,17 +388,27 @@ impl Node {
     pub async fn set_grant(&self, group: impl Into<Dated<String>>, grant: Option<Grant>) -> Result<()> {
         let (Dated(group, sent), cluster_state) = (group.into(), self.log.read_index().await?);
         require_no_regrant(&cluster_state, Dated(&group, sent), grant.as_ref())?;
-        let (grant, seen) = (grant.map(Arc::new), cluster_state.position());
+        let (grant, first_seen) = (grant.map(Arc::new), cluster_state.position());
         let new =
             grant.clone().map(|grant| tideline_model::GroupGrant { group: group.as_str().into(), grant });
-        let others = Vec::from_iter(cluster_state.group_grants().filter(|it| *it.group != *group));
-        cluster_state.check_hand_overs(&others, new.as_slice())?;
-        cluster_state.check_hand_overs(new.as_slice(), &others)?;
-        let past = Vec::from_iter(cluster_state.past_writers(&group));
-        cluster_state
-            .check_hand_overs(&past, new.as_slice())
-            .map_err(|it| it.within("under an earlier grant"))?;
-        self.commit(Command::SetGrant { group: group.clone(), grant, seen }).await?;
+        self.commit_planned(|now| {
+            let set = |seen| Ok(Command::SetGrant { group: group.clone(), grant: grant.clone(), seen });
+            if grant.is_none() && now.require_known_group(&group).is_err() {
+                return set(first_seen);
+            }
+            if now.grant_changed_at(&group) > Some(first_seen) {
+                let is_a_copy = now.require_known_group(&group).is_ok()
+                    && now.group_grant(&group).map(|it| it.grant) == grant;
+                return if is_a_copy { set(first_seen) } else { Err(Refusal::Outdated.into()) };
+            }
+            let others = Vec::from_iter(now.group_grants().filter(|it| *it.group != *group));
+            now.check_hand_overs(&others, new.as_slice())?;
+            now.check_hand_overs(new.as_slice(), &others)?;
+            let past = Vec::from_iter(now.past_writers(&group));
+            now.check_hand_overs(&past, new.as_slice()).map_err(|it| it.within("under an earlier grant"))?;
+            set(now.position())
+        })
+        .await?;
         self.log.cluster_state().require_known_group(&group)
     }
 

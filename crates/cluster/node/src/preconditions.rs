@@ -76,11 +76,6 @@ pub(crate) struct Preconditions<'a> {
 }
 
 impl Demands {
-    /// Whether the client has set `unchanged_since`. That of a load is the node's own.
-    pub fn has_clients_condition(&self) -> bool {
-        self.unchanged_since.is_some() && self.validated_for.is_none()
-    }
-
     pub fn are_none(&self) -> bool {
         !self.has_patches_by_id && self.choice.is_none() && self.unchanged_since.is_none()
     }

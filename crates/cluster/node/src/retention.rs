@@ -54,7 +54,7 @@ impl Node {
         let write = Write { changes: ids.iter().cloned().map(Change::Purge).collect(), author };
         let conditions = &Conditions {
             check: Some(&check),
-            guard: Some(self.guard(name, false)),
+            guard: Some(self.guard(name)),
             credential: credential.as_ref().and_then(Option::as_ref),
             ..Default::default()
         };

@@ -1,7 +1,7 @@
 //! Purges a whole scope, by listing the ids of which it has any version and purging those.
 //!
 //! The writes are ordinary purges, so replicas, archives and receipts need know nothing of this. The log also records
-//! the purge as a whole, before the listing, so that no earlier write can add an id behind it.
+//! the purge as a whole, before the last listing, so that no earlier write can add an id behind it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -67,21 +67,21 @@ impl Node {
         found.require_writable()?;
         let scope = self.scope_to_purge(&found, scope).await?;
         require_unheld_scope(&found, &scope)?;
-        let purged_before = self.record_scope_purge(name, &scope).await?;
+        // A purge that is refused must leave no record, so it is checked first.
+        let mut listing = self.list_purgeable(&found, scope.clone(), shared).await?;
+        let require_current = |found: &Collection, listing: &Listing, purged_before: Snapshot| {
+            // A late copy of this request must not destroy a new matter of the same name.
+            let last_purge = found.last_purge().max(purged_before);
+            sent.require_current(Some(listing.last_upsert.min(last_purge)), false, "a purge")
+        };
+        require_current(&found, &listing, found.scope_purged_at(&scope.value).unwrap_or_default())?;
+        let (listed_at, purged_before) = (found.last_write, self.record_scope_purge(name, &scope).await?);
         let found = self.log.cluster_state().collection_by_id(found.id)?.clone();
-        let listing = self.list_scope(&found, scope, shared).await?;
-        match shared {
-            None => require_unshared(&listing.shared)?,
-            Some(Shared::Keep) => {}
-            Some(Shared::Purge) => {
-                for ids in listing.shared.chunks(IDS_AT_ONCE) {
-                    self.require_unheld(self.log.read_index().await?, name.0, ids).await?;
-                }
-            }
+        if found.last_write > listed_at {
+            drop(listing);
+            listing = self.list_purgeable(&found, scope, shared).await?;
         }
-        // A late copy of this request must not destroy a new matter of the same name.
-        let last_purge = found.last_purge().max(purged_before);
-        sent.require_current(Some(listing.last_upsert.min(last_purge)), false, "a purge")?;
+        require_current(&found, &listing, purged_before)?;
         let kept = if shared == Some(Shared::Keep) { listing.shared.len() as u64 } else { 0 };
         let mut purged = PurgedScope { snapshot: found.last_write, documents: 0, kept };
         for ids in listing.ids.chunks(IDS_PER_WRITE) {
@@ -93,7 +93,7 @@ impl Node {
                 Write { changes: ids.iter().cloned().map(Change::Purge).collect(), author: author.clone() };
             let conditions = &Conditions {
                 check: Some(&check),
-                guard: Some(self.guard(name, false)),
+                guard: Some(self.guard(name)),
                 credential: credential.as_ref().and_then(Option::as_ref),
                 ..Default::default()
             };
@@ -102,6 +102,26 @@ impl Node {
             purged.documents += ids.len() as u64;
         }
         Ok(purged)
+    }
+
+    /// Lists the scope, and fails if its shared documents forbid the purge.
+    async fn list_purgeable(
+        &self,
+        collection: &Collection,
+        scope: Scope,
+        shared: Option<Shared>,
+    ) -> Result<Listing> {
+        let listing = self.list_scope(collection, scope, shared).await?;
+        match shared {
+            None => require_unshared(&listing.shared)?,
+            Some(Shared::Keep) => {}
+            Some(Shared::Purge) => {
+                for ids in listing.shared.chunks(IDS_AT_ONCE) {
+                    self.require_unheld(self.log.read_index().await?, &collection.name, ids).await?;
+                }
+            }
+        }
+        Ok(listing)
     }
 
     /// Makes the writes into the scope late that are dated before now. Returns when that was last done.

@@ -39,19 +39,27 @@ impl Node {
         if is_new || is_arranged || collection.splitting_into().is_some() {
             sent.require_current(Some(collection.splits.changed_at), false, SPLIT_CHANGE)?;
         }
+        let mut checked_at = cluster_state.position();
         if is_new {
             let room = self.replication.peers.spare_room_everywhere().await;
-            self.commit(Command::Split(cluster_state.plan_split(collection, shards, room)?)).await?;
+            checked_at =
+                self.commit(Command::Split(cluster_state.plan_split(collection, shards, room)?)).await?;
         } else if collection.splitting_into().is_some() {
             // This only voids the cancellations that are on their way, so it places nothing.
             let (seen, placements) = (cluster_state.position(), vec![Vec::new(); shards as usize]);
-            self.commit(Command::Split(SplitStep::Begin { collection: collection.id, seen, placements }))
+            checked_at = self
+                .commit(Command::Split(SplitStep::Begin { collection: collection.id, seen, placements }))
                 .await?;
         }
         if is_arranged {
             let arrange =
                 |seen| SplitStep::Arrange { collection: collection.id, seen, is_automatic, scatters };
-            self.commit_planned(|now| Ok(Command::Split(arrange(now.position())))).await?;
+            self.commit_planned(|now| {
+                let changed_at = now.collection_by_id(collection.id)?.splits.changed_at;
+                sent.require_current(Some(changed_at).filter(|&it| it > checked_at), false, SPLIT_CHANGE)?;
+                Ok(Command::Split(arrange(now.position())))
+            })
+            .await?;
         }
         self.log.cluster_state().collection_by_id(collection.id).cloned()
     }

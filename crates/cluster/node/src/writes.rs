@@ -116,7 +116,11 @@ impl Node {
         // The sender has seen the snapshot that its condition names.
         let sent = match (target.sent, since) {
             (Sent::After(position), Some(since)) => Sent::After(position.max(since)),
-            (_, Some(_)) => Sent::Now,
+            (Sent::Now, _) | (_, Some(Snapshot(0))) => Sent::Now,
+            // A restored collection has snapshots from before its name's drop, and the condition refuses any others.
+            (_, Some(since)) => Sent::After(
+                since.max(self.log.cluster_state().dropped_at(target.collection).unwrap_or_default()),
+            ),
             (sent, None) => sent,
         };
         let target = WriteTarget { sent, ..target };
@@ -290,7 +294,7 @@ impl Node {
         demands: Demands,
     ) -> Result<Snapshot> {
         let WriteTarget { collection, sent, access_filter, may_hide, credential, sender_check, .. } = target;
-        let guard = Some(self.guard(Dated(collection, sent), demands.has_clients_condition()));
+        let guard = Some(self.guard(Dated(collection, sent)));
         let (write, demands) =
             (Write { author: target.author.cloned(), ..write }, Demands { may_hide, ..demands });
         let write = match demands.has_reserved {

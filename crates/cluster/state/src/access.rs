@@ -127,6 +127,10 @@ impl ClusterState {
             }
             _ => {}
         }
+        let has_rival = || self.api_keys.groups.values().any(|it| it.changed_at > seen);
+        if self.version >= Version::V8 && grant.is_some() && has_rival() {
+            return Err(Refusal::Outdated);
+        }
         let is_renewed = self.version >= Version::V7 && self.api_keys.groups.contains_key(group);
         let past_writers = self.api_keys.groups.get(group).map(|it| self.writers_of(it)).unwrap_or_default();
         let record = GroupRecord {

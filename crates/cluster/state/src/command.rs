@@ -62,8 +62,8 @@ pub enum Command {
     },
     /// Drops a collection. It succeeds if the collection is gone already, and is refused under a legal hold.
     DropCollection(CollectionId),
-    /// Like `DropCollection`, but refused if the collection has been kept since the position `seen`. This needs
-    /// version 6.
+    /// Like `DropCollection`, but refused if the collection has been kept since the position `seen`, or from version 8
+    /// has had a purge. This needs version 6.
     DropUnlessKept {
         collection: CollectionId,
         seen: Snapshot,
@@ -181,6 +181,13 @@ pub enum Command {
         label: String,
         scope: Value,
     },
+    /// Either of those, for a request with this date. It is refused if a later placing has been released. This needs version 8.
+    PlaceDatedHold {
+        collection: CollectionId,
+        label: String,
+        scope: Option<Value>,
+        date: Snapshot,
+    },
     /// Releases a hold, if it is still the one that was placed at `placed_at`.
     ReleaseHold {
         collection: CollectionId,
@@ -205,7 +212,8 @@ pub enum Command {
     SetGrant {
         group: String,
         grant: Option<Arc<Grant>>,
-        /// The command is refused if the group's grant has changed since this position.
+        /// The command is refused if the group's grant has changed since this position. From version 8, one that gives
+        /// a grant is refused if any group's has, since the pairs of grants were checked then.
         seen: Snapshot,
     },
     /// Creates a collection. The outcome is the collection's id, also if it existed already with these settings.

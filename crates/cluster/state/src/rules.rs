@@ -116,6 +116,12 @@ impl ClusterState {
             Command::PlaceHoldOnScope { collection, label, scope } => {
                 self.place_hold(at, *collection, label, Some(scope))
             }
+            Command::PlaceDatedHold { collection, label, scope, date } => {
+                if self.any_by_id(*collection)?.released_placing(label) > Some(*date) {
+                    return Err(Refusal::Outdated);
+                }
+                self.place_hold(at, *collection, label, scope.as_ref())
+            }
             Command::ReleaseHold { collection, label, placed_at } => {
                 self.release_hold(at, *collection, label, *placed_at)
             }
@@ -399,7 +405,8 @@ impl ClusterState {
     }
 
     fn drop_unless_kept(&mut self, at: Snapshot, id: CollectionId, seen: Snapshot) -> Outcome {
-        if self.any_by_id(id).is_ok_and(|it| it.kept_at > Some(seen)) {
+        let has_had_purge = |it: &Collection| self.version >= Version::V8 && it.last_purge() > seen;
+        if self.any_by_id(id).is_ok_and(|it| it.kept_at > Some(seen) || has_had_purge(it)) {
             return Err(Refusal::Outdated);
         }
         self.drop_collection(at, id)

@@ -21,7 +21,7 @@ impl Command {
             Command::Split(step) => matches!(step, SplitStep::Grow { .. } | SplitStep::GiveUp { .. }),
             Command::Life { step, .. } => step.is_of_version_8(),
             Command::CopyAccess(.., step) => step.is_of_version_8(),
-            Command::NoteArchive(_) | Command::NoteCopy(..) => true,
+            Command::NoteArchive(_) | Command::NoteCopy(..) | Command::PlaceDatedHold { .. } => true,
             Command::AddNodes(_)
             | Command::CreateCollection { .. }
             | Command::BeginRestore { .. }

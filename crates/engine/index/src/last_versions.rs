@@ -119,7 +119,7 @@ impl View {
             // An upsert names all protections, but an id's first says nothing about those that it lacks.
             let is_upserted =
                 |it: &Decision| upserted > query.since && (Some(upserted) != first_version || it.has_value());
-            let is_named = |it: &Decision| is_upserted(it) || is_last && query.is_affirmed;
+            let is_named = |it: &Decision| is_upserted(it) || query.is_affirmed;
             let own = patches.split_off(patches.partition_point(|patch| patch.0 < upserted));
             let decisions = self.decisions(version, &own, is_named, protections, pace).await?;
             match is_last {

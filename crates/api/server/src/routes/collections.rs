@@ -162,15 +162,10 @@ pub async fn remove(
     Path(name): Path<String>,
     QueryString(DropParameters { keep_purged_in_archives, .. }): QueryString<DropParameters>,
 ) -> HandlerResult {
-    let cluster_state = app.node.log.read_index().await?;
-    let found = cluster_state
-        .any_collection(&name)
-        .ok()
-        .filter(|it| it.require_own().and(it.require_no_hold()).is_ok());
-    if keep_purged_in_archives != Some(true) {
-        found.into_iter().try_for_each(|it| require_erased_archives(it))?;
-    }
-    app.node.drop_collection(Dated(&*name, sent)).await?;
+    let check = |found: &_| {
+        if keep_purged_in_archives == Some(true) { Ok(()) } else { require_erased_archives(found) }
+    };
+    app.node.drop_collection_if(Dated(&*name, sent), check).await?;
     Ok(json(&Done {}))
 }
 

@@ -47,8 +47,6 @@ struct LateGuard {
     known: Arc<KnownProtections>,
     name: String,
     sent: Sent,
-    /// Whether the client's own condition covers the protections.
-    is_conditional: bool,
     outline: OnceLock<Arc<Outline>>,
     passed: Mutex<Option<Passed>>,
 }
@@ -179,14 +177,13 @@ impl Node {
         protections.attributes().filter(|_| state.version() >= Version::V8).cloned().collect()
     }
 
-    pub(crate) fn guard(&self, Dated(name, sent): Dated<&str>, is_conditional: bool) -> Arc<dyn Guard> {
+    pub(crate) fn guard(&self, Dated(name, sent): Dated<&str>) -> Arc<dyn Guard> {
         Arc::new(LateGuard {
             env: self.env.clone(),
             searcher: self.searcher.clone(),
             known: self.protections.clone(),
             name: name.to_owned(),
             sent,
-            is_conditional,
             outline: OnceLock::new(),
             passed: Mutex::new(None),
         })
@@ -206,7 +203,7 @@ impl Guard for LateGuard {
         let has_upserts = write.changes.iter().any(|change| change.document().is_some());
         let may_lift = !lifts.is_empty() || has_upserts && protections.attributes().next().is_some();
         let has_date = matches!(self.sent, Sent::After(_)) || may_be_for_namesake;
-        let protections = Some(protections).filter(|_| may_lift && has_date && !self.is_conditional);
+        let protections = Some(protections).filter(|_| may_lift && has_date);
         let changes = write.changes.iter().filter(|_| self.sent != Sent::Now);
         let changes = changes.map(|change| outline_of(change, protections.as_deref())).collect();
         let lifts = (!has_upserts).then_some(lifts);

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tideline_model::{
- AccessFilter, AccessRole, Change, Dated, Error, ErrorCode, Filter, Grant, NodeId, Result, Sent, Value, Write,
+    AccessFilter, AccessRole, Change, Dated, Error, ErrorCode, Filter, Grant, NodeId, Result, Sent, Value,
+    Write,
 };
 use tideline_node::{Layout, Node, WriteTarget};
 use tideline_state::Collection;
@@ -55,7 +56,8 @@ impl Cluster {
     ) -> Result<()> {
         let node = |id: NodeId| &self.nodes[id.0 as usize - 1];
         let leader = self.nodes[0].log.leader().unwrap();
-        let (sender, (held_up, mut was_held_up)) = (NodeId(leader.0 % 3 + 1), tokio::sync::watch::channel(()));
+        let (sender, (held_up, mut was_held_up)) =
+            (NodeId(leader.0 % 3 + 1), tokio::sync::watch::channel(()));
         self.decide_calls(move |call| match is_command_of(sender, call) {
             true => held_up.send(()).map_or(Delivery::Arrives, |()| Delivery::IsLost),
             false => Delivery::Arrives,
@@ -159,8 +161,12 @@ async fn a_stalled_drop_is_judged_by_the_purges_that_came_first() {
 
 #[tokio::test(start_paused = true)]
 async fn a_stalled_grant_is_judged_beside_the_grants_that_came_first() {
-    let is = |attribute: &str| Filter::eq(attribute, Value::Keyword("hot".into()));
-    let confined = |role, filter| Grant { role, access_filter: AccessFilter::new(filter).ok(), ..Grant::EVERYTHING };
+    let is = |attribute: &str| Filter::In {
+        attribute: attribute.into(),
+        values: [Value::Keyword("hot".into())].into(),
+    };
+    let confined =
+        |role, filter| Grant { role, access_filter: AccessFilter::new(filter).ok(), ..Grant::EVERYTHING };
     let tagger = Grant { may_patch: ["tags".into()].into(), ..confined(AccessRole::Review, is("matter")) };
     let reader = confined(AccessRole::Read, is("tags"));
     for (stalled, first) in [(&tagger, &reader), (&reader, &tagger)] {
