@@ -27,7 +27,7 @@ def status(cluster, cases, write, dating, date):
     headers = {} if dating == "condition" else {"Tideline-Position": str(date)}
     write = write if dating == "header" else write | {"if_unchanged_since": date}
     url = f"{cluster.urls[0]}/v1/collections/{cases.name}/write"
-    return cluster.http.post(url, json=write, headers=headers).status_code
+    return cluster.http.post(url, json=write, headers=headers, auth=None).status_code
 
 
 @pytest.mark.parametrize("is_redacted", [False, True])
