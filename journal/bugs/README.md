@@ -135,6 +135,9 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [An unclaimed part that couldn't be read kept purged documents on the disk](log-and-replicas/bug-a-unreadable-unclaimed-part.md)
 - [A witness of a single lost command never objected](log-and-replicas/bug-a-witness-of-one-command.md)
 - [A resumed copy blamed its peer for zeros on its own disk](log-and-replicas/bug-a-zeros-in-a-half-copy.md)
+- [A write that only its condition dated refilled a purged scope](log-and-replicas/bug-condition-is-no-date.md)
+- [A late conditional write lifted a mark that had been loaded again](log-and-replicas/bug-condition-turns-the-guard-off.md)
+- [A late upsert uncovered a text whose mark had been loaded again before its redaction](log-and-replicas/bug-confirmed-mark-before-a-redaction.md)
 - [A cancelled move deleted the last copy of a shard](log-and-replicas/bug-f-cancelled-move-deletes-the-last-copy.md)
 - [An older copy replaced the only files that had the writes before a purge](log-and-replicas/bug-f-copy-replaces-the-last-files-with-a-write.md)
 - [One dead node stops a cluster whose voters have restarted together](log-and-replicas/bug-f-dead-node-stops-a-restart.md)
@@ -180,6 +183,8 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A salvage withheld a document that was purged, written again and patched](log-and-replicas/bug-salvage-joins-copies-by-place.md)
 - [A salvage took a resent write for a fork](log-and-replicas/bug-salvage-takes-a-resend-for-a-fork.md)
 - [A returning voter overwrote the last copy of a log](log-and-replicas/bug-short-log-overwritten-after-a-force.md)
+- [A slow copy of a hold's placing revived it after its release](log-and-replicas/bug-stalled-placing.md)
+- [A slow request for automatic splits undid a later cancellation](log-and-replicas/bug-stalled-request-for-automatic-splits.md)
 - [The published formula of a weighted sum omitted a rounding](log-and-replicas/bug-sum-formula-omits-rounding.md)
 - [A collection got too few replicas because nodes had yet to join](log-and-replicas/bug-too-few-replicas-before-nodes-join.md)
 - [A node served another cluster that was founded from the same configuration](log-and-replicas/bug-two-clusters-of-one-configuration.md)
@@ -565,6 +570,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A later backup closed the runbook's way back from an upgrade](archives-and-purges/bug-c-way-back-overwritten.md)
 - [Forged content could still be hidden in a saved answer](archives-and-purges/bug-c-ways-round-verify.md)
 - [A slow write was expired by its own parts](archives-and-purges/bug-c-write-expired-by-its-own-parts.md)
+- [A drop that raced a purge left the purged text in the archive](archives-and-purges/bug-drop-races-a-purge.md)
 - [`erasing` left out a replica that still had the purged parts](archives-and-purges/bug-f-erasing-leaves-out-a-holder-of-parts.md)
 - [`verify` accepted a false length of a file in a manifest](archives-and-purges/bug-f-false-length-in-a-manifest.md)
 - [A full node with a very small limit lacks the memory to erase a purge](archives-and-purges/bug-f-no-memory-to-erase.md)
@@ -573,6 +579,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [F: A purge doesn't reach the files that are kept after a force](archives-and-purges/bug-f-purges-miss-kept-files.md)
 - [`verify` accepts changes to an archive's idempotency keys](archives-and-purges/bug-f-unsigned-idempotency-keys.md)
 - [`verify` accepted changes to the unsigned parts of a manifest](archives-and-purges/bug-f-unsigned-parts-of-a-manifest.md)
+- [A refused purge of a scope made writes late](archives-and-purges/bug-refused-purge-makes-writes-late.md)
 - [A rerun blamed a purge for a hidden document](archives-and-purges/bug-rerun-blames-a-purge.md)
 - [A purge that raced with a hold on one scope was called an overload](archives-and-purges/bug-purge-races-a-hold-on-a-scope.md)
 - [A filter hid the moves of a very large write](archives-and-purges/bug-filter-hides-a-move.md)
@@ -760,6 +767,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [The command line used connections that a crowded node was closing](access/bug-rust-client-keeps-idle-connections.md)
 - [A secret was stored as a hold's label or a group](access/bug-secret-in-a-label.md)
 - [Tokens without a grant could fill the audit log](access/bug-tokens-without-a-grant-fill-the-audit-log.md)
+- [Two grants that were set at once hid a hand-over](access/bug-two-grants-at-once.md)
 - [`versions` forgot a person's second group](access/bug-versions-forgets-a-group.md)
 - [Leaks that were weighed and left](access/leaks-that-were-weighed.md)
 - [A search overran its deadline while its audit line was synced](access/bug-audit-sync-overruns-a-deadline.md)
