@@ -67,7 +67,7 @@ class Host:
         def sample():
             with open(self.out / "usage.csv", "a", buffering=1) as file:
                 names = ["segments_sent", "node_ticks", "node_faults", "node_heap_pages", "disk_free_mb", "read_kb"]
-                print("unix", *CPU_COLUMNS, *names, sep=",", file=file)
+                print("unix", *CPU_COLUMNS, *names, "segments_resent", sep=",", file=file)
                 while True:
                     cpu = Path("/proc/stat").read_text().split()[1 : 1 + len(CPU_COLUMNS)]
                     tcp = dict(
@@ -85,6 +85,7 @@ class Host:
                         *self.node_usage(),
                         free_mb,
                         read_kb,
+                        tcp["RetransSegs"],
                         sep=",",
                         file=file,
                     )
