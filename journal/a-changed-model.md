@@ -25,6 +25,6 @@ If the sentence's own call fails, as under a limit on calls, an answer of the la
 
 ## Costs and limits
 
-A lone search makes two calls where it made one, at the same time. A load makes one more for each request.
+A lone search makes two calls where it made one. Its own goes up to 10 ms ahead, [for the sake of limits on calls](bugs/import-and-export/bug-probe-trips-a-limit.md). A load makes one more for each request.
 
 A collection gets its sketch at its first use under cluster version 8. It trusts the model that it meets then. From there on its seals carry the sketch to a restore or a second site.

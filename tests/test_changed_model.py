@@ -1,5 +1,7 @@
 """Vectors of two models never meet in a collection, although no endpoint gives the same bits twice."""
 
+import time
+
 import numpy as np
 import pytest
 
@@ -80,6 +82,22 @@ def test_an_endpoint_that_limits_its_calls_still_serves(node, endpoint):  # noqa
     mail.search(sentence="a meal to eat")
     endpoint.refusal_of_probes = lambda _: (429, {}, "too many")
     assert all(use(mail) is not None for use in USES.values())
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_lone_search_passes_a_limit_that_takes_no_two_calls_together(node, endpoint, is_restarted):  # noqa: F811
+    """After a restart, no earlier answer can stand in for the probe's."""
+    if is_restarted:
+        node.stop(0)
+        node.start(0)
+        node.wait_until_ready()
+    mail, taken = node.client(retry_for_s=0).collection("mail"), []
+
+    def limit(_):
+        return (not taken or time.monotonic() - taken[-1] < 0.1) and (429, {}, "too many")
+
+    endpoint.refusal, endpoint.refusal_of_probes = lambda _: taken.append(time.monotonic()), limit
+    assert mail.search(sentence="a meal to eat").hits[0].id == "lunch"
 
 
 def test_a_restored_collection_refuses_another_model(node, endpoint):  # noqa: F811

@@ -358,6 +358,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A package did not list what its confirming receipt reveals](import-and-export/bug-package-hides-its-confirmation.md)
 - [A package had the documents that an export had kept back](import-and-export/bug-package-shows-what-was-kept-back.md)
 - [A path with an @ was cut as an address](import-and-export/bug-path-cut-as-an-address.md)
+- [A lone search by meaning tripped its endpoint's limit on calls](import-and-export/bug-probe-trips-a-limit.md)
 - [A purge made a package hand over what it had kept back](import-and-export/bug-purge-lifts-a-packages-guards.md)
 - [An unrelated purge stopped a package](import-and-export/bug-purge-stops-a-package.md)
 - [The Python client misread five kinds of argument](import-and-export/bug-python-misreads-arguments.md)

@@ -60,8 +60,7 @@ impl EmbeddingModels {
     ) -> Result<Vec<Vec<f32>>> {
         let schema = &collections[0].schema;
         let (endpoint, probes) = self.endpoint(schema)?;
-        let (vectors, sketch) =
-            tokio::try_join!(self.embed(schema, texts, role), async { Ok(probes.sketch(endpoint).await) })?;
+        let (vectors, sketch) = probes.beside(endpoint, self.embed(schema, texts, role)).await?;
         let sketch = sketch.map_err(|fault| error_in(schema, fault))?;
         for collection in collections {
             require_same(node, collection, &sketch, Purpose::Ask).await?;

@@ -5,17 +5,22 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tideline_api::TextRole;
 use tideline_model::{Error, ErrorCode, Result, Snapshot, Version};
 use tideline_node::Node;
 use tideline_state::{Collection, Command, ModelSketch};
 use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::endpoint::{Endpoint, Fault};
 
 /// If the sentence's own call fails, as under a limit on calls, an answer of this age stands in.
 const STANDS_IN_FOR: Duration = Duration::from_secs(60);
+/// A request's own call goes this far ahead, so that under such a limit it is not the one that is refused.
+const HEAD_START: Duration = Duration::from_millis(10);
+/// If no answer can stand in, the sentence is sent again after each of these pauses.
+const PAUSES: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(1100)];
 
 /// The last calls for the sentence. Requests that wait for one share the next.
 #[derive(Default)]
@@ -59,6 +64,24 @@ impl Probes {
             (None, Some((_, fault))) => Err(fault.clone()),
             _ => Ok(last.answer.clone().expect("a call has been made").1),
         }
+    }
+
+    /// Asks for the sketch while a request's own `call` is under way.
+    pub async fn beside<T: Clone>(
+        &self,
+        endpoint: &Endpoint,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<(T, Result<ModelSketch, Fault>)> {
+        let call = call.shared();
+        timeout(HEAD_START, call.clone()).await.ok().transpose()?;
+        let (answer, mut sketch) = tokio::try_join!(call, self.sketch(endpoint).map(Ok))?;
+        for pause in PAUSES {
+            if matches!(sketch, Err(Fault::Unavailable(_) | Fault::Paused(_))) {
+                sleep(pause).await;
+                sketch = self.sketch(endpoint).await;
+            }
+        }
+        Ok((answer, sketch))
     }
 
     /// One that can stand in. It makes a call only if there is none.
