@@ -99,6 +99,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [The log's store](log-store.md): torn or damaged, and disks that fail or are slow.
 - [Voter recovery](voter-recovery.md): Raft with voters that forget, and the tree of followers.
 - [Rejoining](rejoin.md): a replica proves itself against the log, not against its peers; and keeping the link busy in a copy.
+- [A load at the pace of its slowest replica](a-load-at-the-pace-of-its-slowest-replica.md): who waits for a laggard, and when it is given up.
 - [A replica that is behind](a-replica-that-is-behind.md): four ways in which it indexed or fetched a part twice.
 - [The transport](transport.md): two verbs that promise almost nothing, over tonic and mutual TLS.
 - [Formats that can change](formats.md): tags by name, frozen types for old data, and a version for the cluster.
@@ -169,6 +170,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Scattered shards](scattered-shards.md): how many peers a node needs, and collections that size themselves.
 - [Detours, and a cold node](detours.md): one way round a broken link for all requests, and a hash that warms the cache.
 - [Splitting shards](splits.md): new shards are built beside the old ones, like the target of a move.
+- [A split that pays for its time](a-split-that-pays-for-its-time.md): why copies made searches collapse, and how they are paced.
 - [A split in spare time](a-split-in-spare-time.md): why a split was slow, and why writes waited near the highest rate.
 - [Hedges to a lost zone](hedges-to-a-lost-zone.md): the misses that lack of CPU did not explain.
 - [One verdict on the disks](one-verdict-on-the-disks.md): a recovery without IO, and why the files keep their names.

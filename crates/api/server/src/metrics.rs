@@ -326,6 +326,16 @@ impl Scrape {
             node.replication.replicas.warmth(),
             "Below 1 while the page cache warms after a start",
         );
+        self.put(
+            "tideline_delayed_writes_total",
+            node.replication.writer.delayed_writes(),
+            "Large writes that waited for a replica which was behind their load",
+        );
+        self.put(
+            "tideline_yielded_seconds_total",
+            node.env.spare_time.paused_time().as_secs_f64(),
+            "For how long the jobs of splits and merges have paused for requests",
+        );
         self.put("tideline_part_log_bytes", status.part_bytes, "The size of the write-ahead log");
     }
 }

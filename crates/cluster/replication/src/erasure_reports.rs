@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use tideline_model::{Error, Result, Snapshot};
-use tideline_state::{Command, Incarnation, ShardRef};
+use tideline_state::{ClusterState, Command, Incarnation, ShardRef};
 use tokio::time::sleep;
 
 use crate::Replicas;
@@ -51,10 +51,12 @@ impl Replicas {
     /// Reports the purges that this node has cleared from its log of parts, once the log has trimmed them.
     pub(crate) async fn keep_reporting_sweeps(self: Arc<Self>, incarnation: Incarnation) {
         let (mut changes, mut replica_table) = (self.log.changes(), self.replica_table.subscribe());
+        let mut _hurry;
         loop {
             changes.mark_unchanged();
             let held = Vec::from_iter(replica_table.borrow_and_update().replicas.keys().copied());
             let state = self.log.cluster_state();
+            _hurry = self.may_hold_up_an_erasure(&state, &held).then(|| self.env.spare_time.hurry());
             if !held.iter().any(|&shard| state.purge_to_sweep(shard, self.peers.me()).is_some()) {
                 tokio::select! {
                     biased;
@@ -66,6 +68,19 @@ impl Replicas {
             }
             sleep(self.settings.maintenance_interval).await;
         }
+    }
+
+    /// An erasure waits for the merge that is running. One that came during a split also waits for the child, which any
+    /// node may be dividing off.
+    fn may_hold_up_an_erasure(&self, state: &ClusterState, held: &[ShardRef]) -> bool {
+        let mut own = held.iter().filter_map(|&it| state.shard(it)).filter(|it| it.role.is_serving());
+        let mut children = state.collections().flat_map(|it| it.children()).map(|it| it.1);
+        own.any(|shard| shard.holder(self.peers.me()).is_some_and(|me| me.owes_erasure(shard)))
+            || children.any(|child| {
+                let mut owing =
+                    child.holders().filter(|it| it.since < child.last_purge && it.owes_erasure(child));
+                owing.any(|it| self.log.seems_alive(it.node))
+            })
     }
 
     async fn report_swept(&self, held: Vec<ShardRef>, incarnation: Incarnation) -> Result<()> {

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tideline_index::{CheckpointExport, FileListing};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
+use tideline_scheduler::note_sent_bytes;
 use tideline_state::ShardRef;
+use tideline_transport::encode;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Replicas;
@@ -96,16 +98,17 @@ impl Replicas {
         Supply::Here(listing)
     }
 
-    pub(crate) async fn chunk(
-        &self,
-        to: NodeId,
-        shard_ref: ShardRef,
-        file: Digest,
-        offset: u64,
-    ) -> Result<Bytes> {
-        let chunk =
-            self.exports.pinned(to, shard_ref)?.read(file, offset, self.settings.chunk_bytes as usize)?;
+    /// Returns an encoded `Result<Bytes>`. Reading it may wait for the disk, which an async thread must never do.
+    pub(crate) async fn chunk(&self, to: NodeId, shard_ref: ShardRef, file: Digest, offset: u64) -> Bytes {
+        let (export, bytes) = (self.exports.pinned(to, shard_ref), self.settings.chunk_bytes as usize);
+        let durable = export.as_ref().map(|it| it.listing().durable).unwrap_or_default();
+        let read = move || {
+            let chunk = encode(&export.and_then(|it| it.read(file, offset, bytes)));
+            note_sent_bytes(chunk.len());
+            chunk
+        };
+        let chunk = self.for_copy_of(shard_ref, durable, read).await;
         sleep_until(self.exports.book(chunk.len() as u64)).await;
-        Ok(chunk)
+        chunk
     }
 }

@@ -65,6 +65,9 @@ pub(crate) enum Request {
     Serving(Vec<ShardRef>),
     /// Has the node hold back new parts of the shard for so long. The reply is `()`. This needs cluster version 6.
     PauseWrites(ShardRef, std::time::Duration),
+    /// Asks for the last write that each of these shards has applied, if the node has it open. The reply is a
+    /// `Vec<(ShardRef, Snapshot)>`. This needs cluster version 8.
+    Applied(Vec<ShardRef>),
     /// The reply is a `Result<BTreeMap<DocId, Snapshot>>`, with each id's last purge. 0.6.0 drops this.
     AllPurges(PurgeRange),
     /// Work for the node's HTTP server, which also makes the reply. This needs cluster version 5.
@@ -187,6 +190,7 @@ impl Request {
             | Request::Note(..)
             | Request::Homes(..)
             | Request::Serving(_)
+            | Request::Applied(_)
             | Request::PauseWrites(..)
             | Request::PastPurges(_) => Service::Replication,
             Request::Export { .. }

@@ -33,6 +33,10 @@ impl Replication {
             Request::Serving(shards) => {
                 encode(&Vec::from_iter(shards.into_iter().filter(|&it| self.serves(it))))
             }
+            Request::Applied(shards) => {
+                let applied = |it| Some((it, self.replicas.replica(it)?.index()?.applied()));
+                encode(&Vec::from_iter(shards.into_iter().filter_map(applied)))
+            }
             Request::PauseWrites(shard, pause) => {
                 self.replicas.replica(shard).inspect(|replica| replica.pause_writes(pause));
                 encode(&())
@@ -49,11 +53,7 @@ impl Replication {
             Request::ReadParents => encode(&self.replicas.read_parents()),
             Request::Workload => encode(&self.take_workload()),
             Request::SpareRoom => encode(&self.replicas.spare_room().await),
-            Request::Chunk { shard, file, offset } => {
-                let chunk = self.replicas.chunk(from, shard, file, offset).await;
-                // The chunk is memory-mapped, so encoding it is what reads it from the disk.
-                self.env.blocking(move || encode(&chunk)).await
-            }
+            Request::Chunk { shard, file, offset } => self.replicas.chunk(from, shard, file, offset).await,
             Request::Purges(question) => {
                 let ids = self.history.read_purges(question, from).await;
                 self.env.compute_in(Lane::Long, move || encode(&ids)).await

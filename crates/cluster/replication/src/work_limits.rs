@@ -1,5 +1,6 @@
 //! Limits how many jobs of each heavy kind run at once, however many replicas want one.
 
+use tideline_runtime::Chore;
 use tokio::sync::Semaphore;
 
 use crate::in_flight::DecodingLimit;
@@ -59,5 +60,15 @@ impl Replicas {
     ) -> T {
         let _permit = work_limits.acquire().await.expect("the semaphore is never closed");
         self.env.blocking_on(bytes, work).await
+    }
+
+    /// Likewise for a merge, which runs in spare time.
+    pub(crate) async fn run_merge<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        merge: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _permit = self.work_limits.merges.acquire().await.expect("the semaphore is never closed");
+        self.env.in_spare_time(Chore::Merge, bytes, merge).await
     }
 }

@@ -1,11 +1,13 @@
 //! Low-priority threads for bulk work, so that checkpoints and merges don't take the cores that searches need.
 
 use std::ops::Deref;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use tideline_scheduler::{in_spare_time, lower_thread_priority, release_heap, release_heap_if_asked};
+use tideline_scheduler::{
+    Chore, SpareTime, give_way, lower_thread_priority, release_heap, release_heap_if_asked,
+};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
@@ -53,6 +55,10 @@ pub fn expect_searches() {
     SEARCHING_UNTIL.store(STARTED.elapsed().as_secs() + SEARCHING_SECONDS, Relaxed);
 }
 
+pub(crate) fn are_searches_expected() -> bool {
+    STARTED.elapsed().as_secs() < SEARCHING_UNTIL.load(Relaxed)
+}
+
 /// Which of the process's cores some bulk work may use while there are searches.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Cores {
@@ -72,7 +78,7 @@ fn choose_cores(allowed: Cores) -> std::io::Result<()> {
     use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
     let mut cores = sched_getaffinity(Some(rustix::process::getpid()))?;
-    if allowed == Cores::Quarter && STARTED.elapsed().as_secs() < SEARCHING_UNTIL.load(Relaxed) {
+    if allowed == Cores::Quarter && are_searches_expected() {
         let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
         let quarter = all.len().div_ceil(4);
         // Several nodes may share a machine, so the process id decides which quarter this one takes.
@@ -93,10 +99,19 @@ pub fn spawn_sized<T: Send + 'static>(
 
 /// See [`crate::Env::in_spare_time`].
 pub(crate) fn spawn_in_spare_time<T: Send + 'static>(
+    spare_time: Arc<SpareTime>,
+    chore: Chore,
     bytes: u64,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
-    spawn_on(Cores::Any, bytes, || in_spare_time(work))
+    if bytes < BULK_BYTES {
+        return spawn_sized(bytes, work);
+    }
+    spawn_on(if chore == Chore::Split { Cores::Any } else { Cores::Quarter }, bytes, move || {
+        // Without this first call, the time for which the thread has been idle would count as the work's pause.
+        give_way();
+        (spare_time.run(chore, work), give_way()).0
+    })
 }
 
 fn spawn_on<T: Send + 'static>(
@@ -135,16 +150,27 @@ impl<M: Deref<Target = [u8]> + Send> Drop for DeferredUnmap<M> {
 }
 
 #[cfg(all(test, target_os = "linux"))]
-mod tests {
+pub(crate) mod tests {
     use super::*;
+
+    /// Searches are expected at least until this is dropped.
+    pub fn search_for_good() -> tokio::sync::MutexGuard<'static, ()> {
+        static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        let turn = futures::executor::block_on(TURN.lock());
+        SEARCHING_UNTIL.store(u64::MAX, Relaxed);
+        turn
+    }
 
     #[tokio::test]
     async fn bulk_work_keeps_to_a_quarter_of_the_cores_only_while_there_are_searches() {
         let count = || rustix::thread::sched_getaffinity(None).unwrap().count();
-        SEARCHING_UNTIL.store(u64::MAX, Relaxed);
+        let _searching = search_for_good();
         assert_eq!(spawn_sized(BULK_BYTES, count).await.unwrap(), count().div_ceil(4));
         assert_eq!(spawn_sized(BULK_BYTES - 1, count).await.unwrap(), count());
-        assert_eq!(spawn_in_spare_time(BULK_BYTES, count).await.unwrap(), count());
+        assert_eq!(
+            spawn_in_spare_time(Arc::default(), Chore::Split, BULK_BYTES, count).await.unwrap(),
+            count()
+        );
         SEARCHING_UNTIL.store(0, Relaxed);
         assert_eq!(spawn_sized(BULK_BYTES, count).await.unwrap(), count());
     }

@@ -24,7 +24,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tideline_scheduler::{Lane, RequestContext, Scheduler};
+pub use tideline_scheduler::Chore;
+use tideline_scheduler::{Lane, RequestContext, Scheduler, SpareTime};
 use tokio::sync::watch;
 
 pub use account::{ByteAccount, Charge};
@@ -54,6 +55,8 @@ pub struct Env {
     pub disk: Arc<dyn Disk>,
     /// The node's account of memory. It has no limit until one is set.
     pub memory: Memory,
+    /// What splits and merges owe the requests. See [`Self::in_spare_time`].
+    pub spare_time: Arc<SpareTime>,
     /// Where background tasks report their errors.
     pub failures: Failures,
     /// The searches that the node has answered lately.
@@ -83,6 +86,7 @@ impl Env {
         Self {
             disk,
             memory: Memory::default(),
+            spare_time: Arc::default(),
             failures: Failures::default(),
             recent_searches: RecentSearches::default(),
             rng,
@@ -175,15 +179,20 @@ impl Env {
         if self.simulated { work() } else { joined(spawn_sized(bytes, work)).await }
     }
 
-    /// Like [`Self::blocking_on`], for work that should take the time that requests leave, and hardly more. Large work
-    /// may use any core, and has a tenth of one while requests wait. It must be short, or call [`give_way`] often.
+    /// Like [`Self::blocking_on`], for work that should take the time that requests leave, and hardly more. It
+    /// must be short, or call [`give_way`] often.
     pub async fn in_spare_time<T: Send + 'static>(
         &self,
+        chore: Chore,
         bytes: u64,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         self.simulate_thread_delay().await;
-        if self.simulated { work() } else { joined(bulk::spawn_in_spare_time(bytes, work)).await }
+        if self.simulated {
+            work()
+        } else {
+            joined(bulk::spawn_in_spare_time(self.spare_time.clone(), chore, bytes, work)).await
+        }
     }
 
     /// Makes simulated work start promptly most of the time and late now and then, as on a real thread pool.

@@ -5,12 +5,14 @@ use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use memmap2::{Advice, Mmap};
 use parking_lot::Mutex;
+use tideline_scheduler::{Wait, current_chore, note_wait};
 
-use crate::bulk::DeferredUnmap;
+use crate::bulk::{DeferredUnmap, are_searches_expected};
 use crate::disk::{Disk, File, folder_of};
 use crate::maps::{Access, CountedMap, Maps};
 use crate::pages::aligned_bytes;
@@ -89,26 +91,14 @@ fn read_whole(mut file: fs::File) -> io::Result<Bytes> {
     aligned_bytes(file.metadata()?.len() as usize, |bytes| file.read_exact(bytes))
 }
 
-/// Reads past the page cache. Direct IO only moves whole sectors to aligned memory, so this reads a little
-/// more than was asked for.
+/// Reads past the page cache.
 #[cfg(target_os = "linux")]
 fn read_direct(path: &Path, offset: u64, length: usize) -> io::Result<Bytes> {
     use rustix::fs::{Mode, OFlags};
-    const SECTOR_BYTES: usize = 4096;
 
     let file = fs::File::from(rustix::fs::open(path, OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty())?);
     let length = file.metadata()?.len().saturating_sub(offset).min(length as u64) as usize;
-    let lead = offset as usize % SECTOR_BYTES;
-    let span = (lead + length).next_multiple_of(SECTOR_BYTES);
-    let mut buffer = vec![0; span + SECTOR_BYTES];
-    let start = buffer.as_ptr().align_offset(SECTOR_BYTES);
-    let read = rustix::io::pread(&file, &mut buffer[start..][..span], offset - lead as u64)?;
-    if length > 0 && read < lead + length {
-        // A short read doesn't prove that the file is short. This error makes the caller try an ordinary
-        // read, which will tell.
-        return Err(ErrorKind::InvalidInput.into());
-    }
-    Ok(Bytes::from(buffer).slice(start + lead..start + lead + length))
+    crate::reading::read_direct(&file, offset, length)
 }
 
 /// Reads from the device where there is no direct IO, by first dropping the cached pages. Linux takes the pages of a
@@ -175,7 +165,7 @@ impl Disk for RealDisk {
 
     #[cfg(target_os = "linux")]
     fn read_uncached(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
-        match read_direct(&self.root.join(path), offset, length) {
+        match charged_to_chore(|| read_direct(&self.root.join(path), offset, length)) {
             // Some file systems have no direct IO.
             Err(error) if error.kind() == ErrorKind::InvalidInput => read_evicted(self, path, offset, length),
             read => read,
@@ -227,12 +217,31 @@ impl Disk for RealDisk {
 
 impl File for fs::File {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.write_all(bytes)
+        self.write_all(bytes)?;
+        // A request's reads and syncs would queue behind all that a later sync sends to the device at once.
+        if current_chore().is_some() && are_searches_expected() { self.sync() } else { Ok(()) }
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.sync_data()
+        waiting(Wait::Sync, || self.sync_data())?;
+        // Searches go on to a merge's file at once, but to a child's only at the end of the split.
+        #[cfg(target_os = "linux")]
+        if crate::reading::chore_beside_cache() == Some(tideline_scheduler::Chore::Split) {
+            _ = rustix::fs::fadvise(&*self, 0, None, rustix::fs::Advice::DontNeed);
+        }
+        Ok(())
     }
+}
+
+fn waiting<T>(kind: Wait, for_device: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    (for_device(), note_wait(kind, began.elapsed())).0
+}
+
+/// For a long read, which says nothing about the requests if it takes long.
+#[cfg(target_os = "linux")]
+fn charged_to_chore<T>(read: impl FnOnce() -> T) -> T {
+    if current_chore().is_some() { waiting(Wait::Read, read) } else { read() }
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@
 //! the same ones. `docs/explanation/load.md` explains the whole.
 
 mod admission;
+mod busy_cluster;
 mod context;
 mod cores;
 mod fair_queue;
@@ -13,9 +14,11 @@ mod heaps;
 mod lane;
 mod parking;
 mod phase;
+mod pressure;
 mod priority;
 mod request_memory;
 mod scheduler;
+mod spare_time;
 mod turn;
 
 pub use admission::{Admission, Demand, FadingMean, Permit};
@@ -24,7 +27,9 @@ pub use fair_queue::{FairQueue, Length};
 pub use heaps::{ask_to_release_heaps, release_heap, release_heap_if_asked, release_heaps_with};
 pub use lane::Lane;
 pub use phase::Phase;
-pub use priority::{give_way, in_spare_time, lower_thread_priority};
+pub use pressure::Wait;
+pub use priority::{give_way, lower_thread_priority, note_wait};
 pub use request_memory::RequestMemory;
 pub use scheduler::{Scheduler, hand_over_core};
+pub use spare_time::{Chore, Hurry, SpareTime, current_chore, note_sent_bytes};
 pub use turn::Turn;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tideline_index::View;
 use tideline_model::{Advisor, Error, ErrorCode, Filter, Result, Room, ShardHits, ShardQuery};
-use tideline_scheduler::Scheduler;
+use tideline_scheduler::{Phase, RequestContext, Scheduler, Wait, note_wait};
 use tideline_vectors::BLOCK_ROWS;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -135,7 +135,9 @@ impl Engine {
             let message = format!("{} searches are scanning on this node", self.settings.max_searches);
             return Err(Error::new(ErrorCode::Overloaded, message));
         };
-        let (reply, answer) = oneshot::channel();
+        let context = RequestContext::current();
+        let waited = || context.time_in(Phase::Queue) + context.time_in(Phase::Disk);
+        let ((reply, answer), waited_before) = (oneshot::channel(), waited());
         let mut job =
             Job::new(Shards::new(views), query, advisor, self.settings, self.room.clone(), place, reply);
         job.counts_terms = counts_terms && job.query.ranking.text().is_some();
@@ -153,7 +155,9 @@ impl Engine {
             self.turns.submit(Arc::new(job));
         }
         let abandoned = |_| Error::new(ErrorCode::Incomplete, "the scan was abandoned");
-        let Outcome { answers, term_counts, vectors_read } = answer.await.map_err(abandoned)??;
+        let outcome = answer.await;
+        note_wait(Wait::Scan, waited().saturating_sub(waited_before));
+        let Outcome { answers, term_counts, vectors_read } = outcome.map_err(abandoned)??;
         self.vectors_read.fetch_add(vectors_read, Relaxed);
         Ok((answers, term_counts))
     }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tideline_index::{CheckpointImport, FileListing, ShardStore as Index};
 use tideline_model::{Digest, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_runtime::{Charge, Purpose};
+use tideline_scheduler::note_sent_bytes;
 use tideline_state::ShardRef;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -199,7 +200,7 @@ impl ReplicaDriver {
         let env = &self.node.env;
         let folder = self.replica.folder();
         let disk = env.disk.clone();
-        let total_bytes = listing.bytes();
+        let (total_bytes, durable) = (listing.bytes(), listing.durable);
         let mut import = env.blocking(move || CheckpointImport::begin(disk, &folder, listing)).await?;
         let mut copied_bytes = 0;
         let mut ahead = VecDeque::new();
@@ -228,15 +229,10 @@ impl ReplicaDriver {
             let disk = env.disk.clone();
             let needed_bytes = self.node.settings.reserve_bytes + chunk_bytes;
             let append = move || {
+                note_sent_bytes(chunk.len());
                 require_free_space(&*disk, needed_bytes).and_then(|()| import.append(&chunk)).map(|()| import)
             };
-            // A repair is urgent, but a split is not.
-            let is_child = self.replica.goal().is_some_and(|goal| goal.shard.role.is_child());
-            import = if is_child {
-                env.in_spare_time(chunk_bytes, append).await
-            } else {
-                env.blocking(append).await
-            }?;
+            import = self.node.for_copy_of(self.replica.shard_ref, durable, append).await?;
             space.resize(space.bytes().saturating_sub(chunk_bytes));
         }
         let size = self.replica.goal().and_then(|goal| goal.shard.size).unwrap_or_default();

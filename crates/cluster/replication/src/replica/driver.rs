@@ -312,7 +312,9 @@ impl ReplicaDriver {
             }
             Ok::<_, Error>(Arc::new(index))
         };
-        match self.node.run_limited(&self.node.work_limits.checking, 0, open).await {
+        // Nobody waits for a child, so a large one is opened at a low priority.
+        let bytes = goal.shard.size.filter(|_| goal.shard.role.is_child()).map_or(0, |it| it.disk_bytes);
+        match self.node.run_limited(&self.node.work_limits.checking, bytes, open).await {
             Ok(index) => {
                 (self.recheck_at, self.has_opened) = (None, true);
                 let (log, id) = (self.node.log.clone(), self.replica.shard_ref.collection);

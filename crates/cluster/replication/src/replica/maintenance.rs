@@ -134,7 +134,7 @@ impl Replicas {
             let bytes = index.export().listing().bytes();
             let space = self.space.clone();
             let merge = move || index.merge_leftovers(|needs| space.reserve(needs));
-            match self.run_limited(&self.work_limits.merges, bytes, merge).await {
+            match self.run_merge(bytes, merge).await {
                 Ok(()) => {
                     self.merges.fetch_add(1, Relaxed);
                     return;
@@ -178,7 +178,7 @@ impl Replicas {
         let bytes = index.export().listing().bytes();
         let space = self.space.clone();
         let merge = move || index.merge_once_within(|needs| space.reserve(needs));
-        let has_merged = self.run_limited(&self.work_limits.merges, bytes, merge).await?;
+        let has_merged = self.run_merge(bytes, merge).await?;
         self.merges.fetch_add(has_merged.into(), Relaxed);
         Ok(has_merged)
     }

@@ -166,8 +166,9 @@ impl Replicas {
             self.checkpoint(&index).await?;
         }
         let (reading, bytes) = (Arc::new((parent, index.erased_through())), index.stored_bytes());
+        let durable = index.durable();
         self.divisions.reading.lock().push(Arc::downgrade(&reading));
-        let mut division = self.env.in_spare_time(bytes, move || index.divide(child.shard)).await?;
+        let mut division = self.for_child(child, durable, bytes, move || index.divide(child.shard)).await?;
         let mut refusals = 0;
         while !division.is_done() {
             let (space, reading, spare) = (self.space.clone(), reading.clone(), self.spare_room().await);
@@ -176,8 +177,9 @@ impl Replicas {
             };
             // The step holds `reading`, since it runs to its end even if this task is dropped.
             let outcome;
-            (outcome, division, _) =
-                self.env.in_spare_time(bytes, move || (division.step(reserve), division, reading)).await;
+            (outcome, division, _) = self
+                .for_child(child, durable, bytes, move || (division.step(reserve), division, reading))
+                .await;
             match outcome {
                 Err(error) if is_shortage(&error) && refusals < MOST_REFUSALS => {
                     refusals += 1;

@@ -5,6 +5,7 @@
 
 mod division;
 mod growth;
+mod yielding;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -54,7 +55,7 @@ impl Replicas {
             _ => Err(Error::corrupt(format!("its content at write {} is not what the log says", cut.number))),
         };
         let bytes = self.replica(parent).map_or(0, |replica| replica.stored_bytes());
-        let ends = self.env.in_spare_time(bytes, compute).await;
+        let ends = self.for_child(ShardRef { shard: ids[0], ..parent }, cut.number, bytes, compute).await;
         let ends = ends.inspect_err(|_| self.report_damage(parent))?;
         let history_of = |&shard| {
             let end = ends.get(&shard).copied().unwrap_or_default();

@@ -4,6 +4,7 @@
 mod calls;
 pub(crate) mod conditions;
 mod group;
+mod laggards;
 mod notes;
 pub(crate) mod quorum;
 pub(crate) mod restore;
@@ -21,13 +22,14 @@ use tideline_model::{
 use tideline_runtime::{BULK_BYTES, ByteAccount, Charge, Env, Purpose};
 use tideline_scheduler::{RequestContext, charged};
 use tideline_state::{
-    ClusterState, Command, Commit, IdHashes, IdempotencyHash, KeptAnswer, PartCopies, Refusal,
+    ClusterState, Command, Commit, IdHashes, IdempotencyHash, KeptAnswer, PartCopies, Refusal, ShardRef,
 };
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
 use self::calls::Call;
 use self::conditions::{Checker, Conditions};
 use self::group::{Group, WaitingWrite};
+use self::laggards::Laggards;
 use self::quorum::QuorumTracker;
 use crate::in_flight::{BySize, InFlightLimit, OVERHEAD_BYTES, PeerLimits, PeerTurns};
 use crate::intake::Intake;
@@ -91,6 +93,7 @@ pub struct Writer {
     closing_gaps: PeerTurns,
     /// Limits the ids of the large writes that are between their look-ups and their commits.
     committing: Semaphore,
+    laggards: Laggards,
 }
 
 impl Writer {
@@ -117,6 +120,7 @@ impl Writer {
             awaited: ByteAccount::default(),
             closing_gaps: PeerTurns::new(memory_bytes / 8),
             committing: Semaphore::new(COMMIT_PERMITS),
+            laggards: Laggards::default(),
         };
         (writer, waiting_writes)
     }
@@ -173,6 +177,10 @@ impl Writer {
     ) -> Result<Snapshot> {
         let bytes = write.total_bytes() as u64;
         let is_small = bytes < self.settings.small_write_bytes;
+        // An erasure waits for nobody.
+        if !is_small && !write.purges() {
+            self.await_laggards(name, bytes).await;
+        }
         // The state must be up to date. Otherwise the write could be validated against the schema of a
         // collection that has since been dropped and made again.
         let (cluster_state, mut group) = match is_small {
@@ -459,6 +467,10 @@ impl Writer {
         for (&node, shards) in quorum.shares() {
             let parts = split.parts.iter().map(|(part, _)| part);
             let parts = parts.filter(|part| shards.contains(&part.shard.shard)).cloned().collect();
+            if !is_small {
+                let shards = shards.iter().map(|&shard| ShardRef { collection: id, shard });
+                self.watch_for_lag(cluster_state, node, shards);
+            }
             let store = Store { schema: collection.schema.clone(), expires, parts, is_small, account };
             all_bytes += calls::Errand::bytes(&store);
             let (call, reply) = Call::new(node, store);

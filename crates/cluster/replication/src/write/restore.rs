@@ -166,6 +166,7 @@ impl Writer {
         if writes.is_empty() {
             return Ok(None);
         }
+        self.await_laggards(&collection.name, writes.iter().map(|it| it.1.total_bytes() as u64).sum()).await;
         let mut documents = writes.iter().flat_map(|(_, write)| &write.changes).filter_map(Change::document);
         if documents.any(|document| document.salt.is_some()) {
             self.log.require_version(Version::V7, "an archive with salted documents").await?;

@@ -99,3 +99,48 @@ async fn a_child_knows_of_the_purges_from_before_the_split() {
     let collection = cluster.collection("cases");
     assert_eq!(collection.shard(collection.shard_of(&"a".into())).unwrap().last_purge, purge);
 }
+
+fn hurried_nodes(cluster: &Cluster) -> usize {
+    (1..=3).filter(|&node| cluster.node(node).env.spare_time.is_hurried()).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn merges_and_splits_are_hurried_for_just_as_long_as_an_erasure_may_wait_for_them() {
+    let mut cluster = cluster().await;
+    write(&mut cluster, [upsert("a", SECRET), upsert("b", SECRET)]).await;
+    cluster.node(3).env.take_threads(true);
+    write(&mut cluster, [Change::Purge("a".into())]).await;
+    sleep(Duration::from_secs(5)).await;
+    assert!(cluster.node(3).env.spare_time.is_hurried() && hurried_nodes(&cluster) == 1);
+    cluster.node(3).env.take_threads(false);
+    until("it has erased", || hurried_nodes(&cluster) == 0).await;
+
+    cluster.hold(3, [1, 2, 3], Service::Copy);
+    begin_split(&cluster).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(hurried_nodes(&cluster), 0);
+    write(&mut cluster, [Change::Purge("b".into())]).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(hurried_nodes(&cluster), 3);
+    cluster.release(3, [1, 2, 3], Service::Copy);
+    await_end(&cluster).await;
+    assert_eq!(hurried_nodes(&cluster), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_split_is_hurried_before_the_writes_outrun_it() {
+    let keep_for_copies = Backlog { writes: 60, bytes: 1 << 30 };
+    let mut cluster = Cluster::with(Settings { keep_for_copies, ..Settings::small() }, 3).await;
+    cluster.write(5).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.node(3).env.take_threads(true);
+    begin_split(&cluster).await;
+    for (writes, is_hurried) in [(15, false), (15, true)] {
+        cluster.write(writes).await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(cluster.node(3).env.spare_time.is_hurried(), is_hurried);
+    }
+    cluster.node(3).env.take_threads(false);
+    await_end(&cluster).await;
+    assert_eq!(hurried_nodes(&cluster), 0);
+}

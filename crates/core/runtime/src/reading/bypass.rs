@@ -10,7 +10,9 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tideline_scheduler::{Chore, current_chore};
 
+use crate::bulk::are_searches_expected;
 use crate::memory::available_memory_bytes;
 
 /// About so many reads are remembered.
@@ -31,6 +33,12 @@ pub fn should_bypass(file: usize, offset: u64) -> bool {
 
 pub fn do_files_fit_in_memory() -> bool {
     OPEN_BYTES.load(Relaxed) <= memory_bytes()
+}
+
+/// The chore that this thread is running, if its bytes would push out of the cache what searches need. The files need
+/// not exceed the memory for that, since the heap takes some of it and a split doubles them.
+pub fn chore_beside_cache() -> Option<Chore> {
+    current_chore().filter(|_| are_searches_expected() && OPEN_BYTES.load(Relaxed) > memory_bytes() / 2)
 }
 
 fn memory_bytes() -> u64 {

@@ -22,13 +22,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use tideline_scheduler::{Phase, RequestContext, hand_over_core, timed};
+use tideline_scheduler::{Phase, RequestContext, Wait, hand_over_core, note_wait, timed};
 
 use crate::pages::aligned_bytes;
 #[cfg(target_os = "linux")]
-pub(crate) use bypass::do_files_fit_in_memory;
+pub(crate) use bypass::{chore_beside_cache, do_files_fit_in_memory};
 use readers::Request;
 pub(crate) use real_file::RealFile;
+#[cfg(target_os = "linux")]
+pub(crate) use real_file::read_direct;
 pub use simulated::SimulatedCache;
 pub(crate) use simulated::SimulatedFile;
 
@@ -212,7 +214,11 @@ async fn read_batch(reads: Vec<FileRange>, is_in_passing: bool) -> Vec<io::Resul
         _ => Some(file.read(range)),
     };
     let at_once: Vec<_> = reads.into_iter().map(&mut read_or_queue).collect();
+    let began = std::time::Instant::now();
     let mut later = timed(Phase::Disk, readers::read(&context, queued)).await.into_iter();
+    if later.len() > 0 {
+        note_wait(Wait::Read, began.elapsed());
+    }
     at_once.into_iter().map(|read| read.or_else(|| later.next()).expect("each read has a result")).collect()
 }
 

@@ -10,13 +10,13 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
-use tideline_scheduler::{Phase, RequestContext, hand_over_core};
+use tideline_scheduler::{Phase, RequestContext, Wait, hand_over_core, note_wait};
 
 use super::DiskReads;
-use super::bypass::OPEN_BYTES;
+use super::bypass::{OPEN_BYTES, chore_beside_cache};
 use super::map_faults::FaultGuard;
 use super::residency::Residency;
-use crate::pages::{populate, read_ahead};
+use crate::pages::{AlignedBuffer, populate, read_ahead};
 
 /// Open files may keep one in this many of the process's descriptors. Clients and peers need the others.
 const DESCRIPTORS_DIVISOR: u64 = 8;
@@ -78,15 +78,27 @@ impl RealFile {
         if !range.is_empty() && !self.is_cached(range.clone()) {
             let (context, began) = (RequestContext::current(), Instant::now());
             DiskReads::note(&context, &(range.start as u64..range.end as u64));
-            self.begin_read_into_map(range);
-            let read = hand_over_core(|| self.finish_read(offset, out));
+            let read = self.read_for_chore(offset, out).map(Ok).unwrap_or_else(|| {
+                self.begin_read_into_map(range);
+                hand_over_core(|| self.finish_read(offset, out))
+            });
             context.add(Phase::Disk, began.elapsed());
+            note_wait(Wait::Read, began.elapsed());
             return read;
         }
         if range.len() >= LONG_READ_BYTES {
             return self.finish_read(offset, out);
         }
         self.copy_mapped(&self.map[range], out)
+    }
+
+    /// Reads past the cache if a chore should. Short reads don't, since their neighbours follow in any order. After a
+    /// failure it is left to an ordinary read to find the error.
+    fn read_for_chore(&self, offset: usize, out: &mut [u8]) -> Option<()> {
+        chore_beside_cache().filter(|_| out.len() >= LONG_READ_BYTES)?;
+        let bytes = read_direct(self.direct_descriptor()?, offset as u64, out.len()).ok()?;
+        out.copy_from_slice(&bytes);
+        Some(())
     }
 
     fn copy_mapped(&self, mapped: &[u8], out: &mut [u8]) -> io::Result<()> {
@@ -133,6 +145,22 @@ impl Drop for RealFile {
         DESCRIPTORS.fetch_sub(descriptors.count() as u64, Relaxed);
         OPEN_BYTES.fetch_sub(self.map.len() as u64, Relaxed);
     }
+}
+
+/// Reads a range of a file that is open for direct IO. That only moves whole sectors to aligned memory, so this reads a
+/// little more than was asked for.
+pub(crate) fn read_direct(file: &fs::File, offset: u64, length: usize) -> io::Result<Bytes> {
+    const SECTOR_BYTES: usize = 4096;
+
+    let lead = offset as usize % SECTOR_BYTES;
+    let mut buffer = AlignedBuffer::aligned_to(SECTOR_BYTES, (lead + length).next_multiple_of(SECTOR_BYTES));
+    let read = file.read_at(buffer.as_mut(), offset - lead as u64)?;
+    if length > 0 && read < lead + length {
+        // A short read doesn't prove that the file is short. This error makes the caller try an ordinary
+        // read, which will tell.
+        return Err(io::ErrorKind::InvalidInput.into());
+    }
+    Ok(buffer.freeze().slice(lead..lead + length))
 }
 
 fn take_descriptor() -> bool {

@@ -159,3 +159,32 @@ fn a_page_that_fails_after_it_was_found_cached_ends_no_process() {
         }
     }
 }
+
+/// A file system that has no device, such as tmpfs, caches everything.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_split_of_large_files_leaves_the_cache_to_the_searches_and_a_merge_caches_only_what_it_writes() {
+    use tideline_scheduler::{Chore, SpareTime};
+
+    let other_bytes = crate::available_memory_bytes().unwrap() / 2;
+    bypass::OPEN_BYTES.fetch_add(other_bytes, Relaxed);
+    for chore in [Chore::Split, Chore::Merge] {
+        let (root, file, content) = cold_file(SIZES[2]);
+        let is_cached = |name| {
+            // SAFETY: nothing changes the file.
+            #[allow(unsafe_code)]
+            let map =
+                unsafe { memmap2::Mmap::map(&fs::File::open(root.path().join(name)).unwrap()) }.unwrap();
+            residency::Residency::new(map.len()).holds(&map, 1 << 20..2 << 20)
+        };
+        let has_device = !is_cached("file");
+        Arc::<SpareTime>::default().run(chore, || {
+            let _searching = crate::bulk::tests::search_for_good();
+            let bytes = file.read(7..3 << 20).unwrap();
+            assert!(bytes == part(&content, &(7..3 << 20)) && file.read(9..file.length()).is_ok());
+            crate::File::append(&mut fs::File::create(root.path().join("copy")).unwrap(), &bytes).unwrap();
+        });
+        assert!(!has_device || !is_cached("file") && is_cached("copy") == (chore == Chore::Merge));
+    }
+    bypass::OPEN_BYTES.fetch_sub(other_bytes, Relaxed);
+}

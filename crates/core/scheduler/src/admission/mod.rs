@@ -30,8 +30,8 @@ pub use fading::FadingMean;
 pub use policy::Demand;
 use policy::{Decision, Policy, Request};
 
+use crate::busy_cluster::note_busy_cluster;
 use crate::fair_queue::Place;
-use crate::priority::note_busy_cluster;
 use crate::{Phase, RequestContext, timed};
 
 /// A limit can rise without any request ending, as old waits are forgotten. So waiting requests also ask this often.
