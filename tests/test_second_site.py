@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -190,6 +191,26 @@ def test_between_two_batches_a_follower_answers_as_of_its_last_whole_backup(site
         eventually("the last batch", lambda: last in seen)
     assert seen.pop(last) == (last, len(ids))
     assert seen and seen == dict.fromkeys(seen, (first, 1))
+
+
+def test_while_several_batches_commit_a_follower_answers_as_of_a_whole_backup(sites):
+    case, seen = Case(sites.first, shards=2), set()
+    first = case.write("a")
+    with sites.following():
+        sites.back_up(case)
+    ids = fill(case, 20)
+    sites.first.run("backup", *ALL)
+    last, deadline = case.ok("GET", "")["snapshot"], time.monotonic() + TIMEOUT_S
+
+    def look():
+        answer = sites.copy(case).ok("POST", "/search", {"k": 1, "count": True})
+        seen.add((answer["snapshot"], answer["count"]))
+
+    look()
+    with sites.following():
+        while (last, len(ids) + 1) not in seen and time.monotonic() < deadline:
+            look()
+    assert seen == {(first, 1), (last, len(ids) + 1)}
 
 
 def test_a_timer_merges_small_runs_while_a_follower_reads_them(sites):
