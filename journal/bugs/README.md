@@ -890,7 +890,11 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [The backlog of a short stall was shed](memory-and-time/bug-f-short-stall-is-shed.md)
 - [Writes are refused for a moment of lag](memory-and-time/bug-f-writes-refused-for-a-moment-of-lag.md)
 - [Threads that shared a Python client closed each other's connections](memory-and-time/bug-threads-share-a-pool.md)
-- [With about 100 coordinators, searches can be refused by chance (partly open)](memory-and-time/bug-admission-depends-on-chance.md)
+- [With about 100 coordinators, searches can be refused by chance](memory-and-time/bug-admission-depends-on-chance.md)
+- [Searches were refused while the cores idled (partly open)](memory-and-time/bug-refusals-on-idle-cores.md)
+- [One user's 600 searches or batches got the others refused](memory-and-time/bug-a-flood-gets-others-refused.md)
+- [A batch of fused searches overloaded its own idle node](memory-and-time/bug-batch-of-fusions-is-refused.md)
+- [A bulk load kept its own user's small writes waiting](memory-and-time/bug-small-writes-wait-behind-a-load.md)
 - [A batch overloaded its own idle node](memory-and-time/bug-batch-overloads-its-idle-node.md)
 - [The copies of a key's filter took a node past its memory limit](memory-and-time/bug-copies-of-a-keys-filter.md)
 - [A load read all of a document's earlier versions into memory](memory-and-time/bug-earlier-versions.md)

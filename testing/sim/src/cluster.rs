@@ -64,8 +64,14 @@ impl Cluster {
     }
 
     pub fn add_machine(&mut self) {
+        self.add_machine_with(|_| {});
+    }
+
+    /// `set_up` can change the machine before its first start.
+    pub fn add_machine_with(&mut self, set_up: impl FnOnce(&mut Machine)) {
         let id = NodeId(self.machines.len() as u32 + 1);
         self.machines.insert(id, Machine::new(id, self.settings.clone(), self.engine));
+        set_up(self.machine(id));
         self.start(id);
     }
 

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_corpus::{Corpus, Kind, Mix, SeededRng, Shape};
-use tideline_model::{ErrorCode, NodeId, RankKey, Result, Search, Snapshot};
+use tideline_model::{Answer, ErrorCode, NodeId, RankKey, Result, Search, Snapshot};
 use tideline_node::{Node, Settings};
 use tideline_reference::History;
 use tideline_runtime::SimulatedCache;
 use tideline_scan::Engine;
 use tideline_scheduler::{Account, RequestContext, Scheduler};
-use tideline_search::Options;
+use tideline_search::{BatchedSearch, Options};
 use tideline_state::CollectionSpec;
 use tokio::sync::oneshot;
 
@@ -26,6 +26,7 @@ const DOCUMENTS: u64 = 1200;
 /// reference has to answer only these.
 const DISTINCT_SEARCHES: u64 = 50;
 const GOAL_MS: u64 = 1000;
+const BATCH_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Some clients of one key.
 #[derive(Clone, Copy)]
@@ -42,7 +43,11 @@ pub struct Senders {
 #[derive(Clone, Copy)]
 pub enum Pace {
     PerSecond(f64),
+    /// So many on average, with half as many again in every fifth second.
+    InBursts(f64),
     InFlight(usize),
+    /// So many batches are in flight, each of so many searches. A batch counts as one request in the [`Outcomes`].
+    Batches(usize, usize),
 }
 
 /// What became of the searches of one group of senders.
@@ -79,7 +84,12 @@ struct Pending {
     group: usize,
     sent_ms: u64,
     expected: Arc<Vec<RankKey>>,
-    answer: oneshot::Receiver<Result<Vec<RankKey>>>,
+    answer: oneshot::Receiver<Result<Vec<Vec<RankKey>>>>,
+}
+
+fn engine() -> Engine {
+    let scan = tideline_scan::Settings { threads: CORES, ..tideline_scan::Settings::small() };
+    Engine::on(Scheduler::simulated(CORES, TURN), scan)
 }
 
 impl BusyCluster {
@@ -89,12 +99,27 @@ impl BusyCluster {
     }
 
     pub fn of(nodes: u32, shards: u32, settings: Settings, seed: u64) -> Self {
-        let engine = || {
-            let scan = tideline_scan::Settings { threads: CORES, ..tideline_scan::Settings::small() };
-            Engine::on(Scheduler::simulated(CORES, TURN), scan)
-        };
         let network = SimulatedNetwork::new(SeededRng::new(&[seed, 2]));
-        let cluster = Cluster::of(nodes, 3, network, settings, engine, SeededRng::new(&[seed, 0]));
+        Self::on(Cluster::of(nodes, 3, network, settings, engine, SeededRng::new(&[seed, 0])), shards, seed)
+    }
+
+    /// The first `without_replicas` of the nodes hold no shards, and the first three vote. All keep to the
+    /// `direct_nodes` of the settings.
+    pub fn in_tiers(without_replicas: u32, nodes: u32, shards: u32, settings: Settings, seed: u64) -> Self {
+        let network = SimulatedNetwork::new(SeededRng::new(&[seed, 2]));
+        let mut cluster = Cluster::of(0, 3, network, settings, engine, SeededRng::new(&[seed, 0]));
+        for number in 0..nodes {
+            cluster.add_machine_with(|machine| {
+                machine.draws_its_size = false;
+                if number < without_replicas {
+                    machine.spec.zone = "no-replicas".into();
+                }
+            });
+        }
+        Self::on(cluster, shards, seed)
+    }
+
+    fn on(cluster: Cluster, shards: u32, seed: u64) -> Self {
         // All files are cached. Otherwise the capacity that a test has measured would halve at the first checkpoint.
         let cache = SimulatedCache { hit_rate: 1.0, longest_read: Duration::ZERO };
         cluster.machines.values().for_each(|machine| machine.disk.set_cache(cache));
@@ -144,6 +169,11 @@ impl BusyCluster {
         self.slowdowns.push((self.cluster.now_ms + ms, NodeId(node), times));
     }
 
+    /// See [`SimulatedNetwork::intake_bytes_a_ms`].
+    pub fn limit_intake(&mut self, bytes_a_ms: u64) {
+        self.cluster.network.intake_bytes_a_ms = Some(bytes_a_ms);
+    }
+
     pub fn set_conditions(&mut self, conditions: NetworkConditions) {
         self.cluster.network.conditions = conditions;
     }
@@ -152,13 +182,17 @@ impl BusyCluster {
     pub fn run(&mut self, seconds: u64, groups: &[Senders]) -> Vec<Outcomes> {
         let mut outcomes = Vec::from_iter(groups.iter().map(|_| Outcomes::default()));
         let mut pending = Vec::<Pending>::new();
-        let end_ms = self.cluster.now_ms + seconds * 1000;
+        let (began_ms, end_ms) = (self.cluster.now_ms, self.cluster.now_ms + seconds * 1000);
         while self.cluster.now_ms < end_ms || !pending.is_empty() {
             let is_sending = self.cluster.now_ms < end_ms;
             for (group, senders) in groups.iter().enumerate().filter(|_| is_sending) {
+                let is_burst = (self.cluster.now_ms - began_ms) / 1000 % 5 == 2;
                 let count = match senders.pace {
                     Pace::PerSecond(rate) => self.arrivals(rate),
-                    Pace::InFlight(count) => count - pending.iter().filter(|it| it.group == group).count(),
+                    Pace::InBursts(rate) => self.arrivals(rate * if is_burst { 1.5 } else { 0.875 }),
+                    Pace::InFlight(count) | Pace::Batches(count, _) => {
+                        count - pending.iter().filter(|it| it.group == group).count()
+                    }
                 };
                 pending.extend((0..count).map(|_| self.send(group, senders)));
             }
@@ -170,6 +204,8 @@ impl BusyCluster {
                 self.cluster.machine(node).paused = times == 0;
                 self.cluster.machines[&node].inspect(|node| node.engine.scheduler().slow_down(times.max(1)));
             }
+            // Batches would take minutes to end.
+            pending.retain(|it| is_sending || !matches!(groups[it.group].pace, Pace::Batches(..)));
             self.cluster.step();
             pending.retain_mut(|search| !search.settle(self.cluster.now_ms, is_sending, &mut outcomes));
         }
@@ -227,11 +263,9 @@ impl BusyCluster {
         nodes.retain(|id| {
             !self.cluster.machines[id].paused && self.slowdowns.iter().all(|it| (it.1, it.2) != (*id, 0))
         });
-        let node = *self.rng.pick(&nodes);
+        let (node, pace) = (*self.rng.pick(&nodes), senders.pace);
         let answer = self.spawn(node, async move |node| {
-            let search = node.searcher.search(COLLECTION, search, Options::default());
-            let answer = RequestContext::new(account).scope(search).await?;
-            Ok(answer.hits.into_iter().map(|hit| hit.key).collect())
+            RequestContext::new(account).scope(ask(&node, search, pace)).await
         });
         Pending { group, sent_ms: self.cluster.now_ms, expected, answer }
     }
@@ -241,11 +275,34 @@ impl BusyCluster {
         F: Future<Output: Send> + Send + 'static,
     {
         let process = self.cluster.machines[&id].process.as_ref().expect("no node stops");
-        let (sender, output) = oneshot::channel();
+        let (mut sender, output) = oneshot::channel();
         let work = work(process.node.clone());
-        process.runtime.spawn(async move { _ = sender.send(work.await) });
+        process.runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                done = work => drop(sender.send(done)),
+                () = sender.closed() => {}
+            }
+        });
         output
     }
+}
+
+/// The hits of the search, or of each copy of it in a batch.
+async fn ask(node: &Node, search: Search, pace: Pace) -> Result<Vec<Vec<RankKey>>> {
+    let keys = |answer: Answer| Vec::from_iter(answer.hits.into_iter().map(|hit| hit.key));
+    let Pace::Batches(_, size) = pace else {
+        return Ok(vec![keys(node.searcher.search(COLLECTION, search, Options::default()).await?)]);
+    };
+    let options = Options { timeout: BATCH_TIMEOUT, ..Options::default() };
+    let copy = |_| BatchedSearch { search: search.clone(), options: options.clone() };
+    let (copies, mut answers) = ((0..size).map(copy).collect(), Vec::new());
+    let take = |_, answer, _: &RequestContext| {
+        answers.push(keys(answer));
+        Ok(())
+    };
+    node.searcher.search_all(COLLECTION, None, copies, options, take).await?;
+    Ok(answers)
 }
 
 impl Pending {
@@ -254,8 +311,8 @@ impl Pending {
         let Ok(answer) = self.answer.try_recv() else { return false };
         let outcomes = &mut outcomes[self.group];
         match answer {
-            Ok(hits) => {
-                assert_eq!(hits, *self.expected);
+            Ok(answers) => {
+                answers.iter().for_each(|hits| assert_eq!(*hits, *self.expected));
                 outcomes.served_after_ms.push(now_ms - self.sent_ms);
                 outcomes.served_meanwhile += usize::from(is_sending);
             }

@@ -32,6 +32,8 @@ pub struct Machine {
     /// Time that has passed but is less than the millisecond that timers count in.
     remainder_us: u64,
     pub settings: Settings,
+    /// Whether each start may draw another size of cluster from which on nodes delegate and relay.
+    pub draws_its_size: bool,
     engine: fn() -> Engine,
     memory_limit_bytes: u64,
 }
@@ -60,6 +62,7 @@ impl Machine {
             clock_rate: 100,
             remainder_us: 0,
             settings,
+            draws_its_size: true,
             engine,
             memory_limit_bytes: u64::MAX,
         }
@@ -75,7 +78,7 @@ impl Machine {
             .expect("a runtime without IO needs nothing of the system");
         let mut settings = self.settings.clone();
         // Half the processes delegate searches and write through relays, and half do as a small cluster does.
-        if seed.is_multiple_of(2) {
+        if self.draws_its_size && seed.is_multiple_of(2) {
             settings.log.direct_nodes = usize::MAX;
         }
         // A quarter of them count nearly every part as large.

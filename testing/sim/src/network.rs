@@ -1,6 +1,6 @@
 //! A network that loses, delays, repeats and reorders, forges cutoffs and rotas, and may be cut one way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use tideline_corpus::SeededRng;
@@ -8,11 +8,14 @@ use tideline_model::{Digest, NodeId, RankKey, Score};
 use tideline_protocol::{Frame, Order, Pruning, Reply, Rota, Scoring};
 use tideline_transport::{Handler, NoReply, Service, decode, encode};
 
+use crate::cluster::STEP_MS;
 use crate::machine::Machine;
 use crate::port::{Body, Outbox, Packet, Port};
 
 /// The longest delay of a straggling packet, which is long enough to outlast elections and restarts.
 const STRAGGLER_MS: u64 = 8_000;
+/// A packet costs its receiver as much time as this many more bytes.
+const PACKET_BYTES: u64 = 200;
 
 /// How badly the network behaves. Each field but `jitter_ms` is the number of packets in 1,000 that it happens to.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,12 +33,26 @@ pub struct SimulatedNetwork {
     pub cut: BTreeSet<(NodeId, NodeId)>,
     /// A larger reply of the log never arrives, as on a link that is too slow for the call's timeout.
     pub max_log_reply_bytes: usize,
+    /// If set, each node takes in only so many bytes in a millisecond in which it runs. That stands for the time of
+    /// its async threads, which is otherwise free here.
+    pub intake_bytes_a_ms: Option<u64>,
     pub trace: Digest,
+    intakes: BTreeMap<NodeId, Intake>,
     rng: SeededRng,
     outbox: Outbox,
     /// By arrival time, then by the order of sending.
     in_flight: BTreeMap<(u64, u64), Packet>,
     sent: u64,
+}
+
+/// The packets that have reached a node and wait in its sockets.
+#[derive(Default)]
+struct Intake {
+    /// How many bytes it has taken in so far.
+    bytes: u64,
+    /// It has had the time to take in up to this many.
+    allowed_bytes: u64,
+    waiting: VecDeque<Packet>,
 }
 
 impl SimulatedNetwork {
@@ -44,6 +61,8 @@ impl SimulatedNetwork {
             conditions: NetworkConditions::default(),
             cut: BTreeSet::new(),
             max_log_reply_bytes: usize::MAX,
+            intake_bytes_a_ms: None,
+            intakes: BTreeMap::new(),
             trace: Digest::default(),
             rng,
             outbox: Outbox::default(),
@@ -65,8 +84,28 @@ impl SimulatedNetwork {
             let packet = due.remove();
             let facts = [now_ms, packet.from.0.into(), packet.to.0.into()].map(u64::to_le_bytes);
             self.trace = Digest::of_fields([&self.trace.0[..], facts.as_flattened()]);
+            match self.intake_bytes_a_ms {
+                None => self.deliver(&machines[&packet.to], packet),
+                Some(_) => self.intakes.entry(packet.to).or_default().waiting.push_back(packet),
+            }
+        }
+        for packet in self.take_in(machines) {
             self.deliver(&machines[&packet.to], packet);
         }
+    }
+
+    /// The waiting packets that their nodes have time for in this step. Time that a node doesn't use is gone.
+    fn take_in(&mut self, machines: &BTreeMap<NodeId, Machine>) -> Vec<Packet> {
+        let mut taken = Vec::new();
+        for (_, intake) in self.intakes.iter_mut().filter(|(id, _)| !machines[id].paused) {
+            intake.allowed_bytes =
+                intake.allowed_bytes.min(intake.bytes) + STEP_MS * self.intake_bytes_a_ms.unwrap_or(0);
+            while let Some(packet) = intake.waiting.pop_front_if(|_| intake.bytes < intake.allowed_bytes) {
+                intake.bytes += PACKET_BYTES + packet.body.bytes();
+                taken.push(packet);
+            }
+        }
+        taken
     }
 
     fn route(&mut self, now_ms: u64, mut packet: Packet, machines: &BTreeMap<NodeId, Machine>) {

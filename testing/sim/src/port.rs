@@ -29,6 +29,15 @@ pub enum Body {
     LinkLost,
 }
 
+impl Body {
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Call(_, bytes, _) | Self::Reply(Ok(bytes), _) | Self::Frame(bytes) => bytes.len() as u64,
+            Self::Reply(Err(_), _) | Self::LinkLost => 0,
+        }
+    }
+}
+
 /// One process's end of the network.
 pub struct Port {
     me: NodeId,

@@ -150,3 +150,32 @@ fn a_flood_that_begins_in_a_stall_is_soon_served() {
         assert!(served > 0.6);
     });
 }
+
+/// Four nodes coordinate for twelve with shards, and a quarter of what their links carry is taken by 200 searches a second.
+fn with_coordinators(seed: u64) -> BusyCluster {
+    let mut settings = Settings::default();
+    settings.search.rows_worth_a_request = 0;
+    settings.log.direct_nodes = 3;
+    let mut cluster = BusyCluster::in_tiers(4, 16, 12, settings, seed);
+    cluster.limit_intake(1500);
+    (5..=16).for_each(|node| cluster.slow_down(0, node, 4));
+    cluster.run(2, &[lawyers(200.0)]);
+    cluster
+}
+
+#[test]
+fn one_users_600_searches_or_batches_make_next_to_none_of_the_others_miss_in_a_large_cluster() {
+    let deep = Senders { pace: Pace::InFlight(600), ..GREEDY };
+    let plain = Senders { are_heavy: false, ..deep };
+    let floods = [deep, plain, Senders { pace: Pace::Batches(600, 100), ..plain }];
+    floods.into_par_iter().enumerate().for_each(|(seed, flood)| {
+        let bursts = Senders { pace: Pace::InBursts(200.0), ..LAWYERS };
+        let others = with_coordinators(seed as u64).run(5, &[bursts, flood]).remove(0);
+        assert!(
+            others.missed() * 100 < others.in_time(),
+            "{seed}: {} of {}",
+            others.missed(),
+            others.in_time()
+        );
+    });
+}

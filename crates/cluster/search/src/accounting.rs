@@ -97,6 +97,7 @@ pub(crate) fn spent_by(context: &RequestContext, elapsed: Duration, idle: Durati
         idle_us: microseconds(idle),
         disk_reads: context.disk_reads(),
         millicores: ((cores * 1e3) as u64).max(1),
+        idle_percent: (context.idle_share() * 100.0) as u64,
     }
 }
 
@@ -108,6 +109,9 @@ pub(crate) fn explain_round(context: &RequestContext, took: Duration, last: Spen
     context.add(Phase::Queue, Duration::from_micros(last.queue_us));
     context.add(Phase::Disk, Duration::from_micros(last.disk_us));
     context.add(Phase::Work, Duration::from_micros(last.work_us));
+    if last != Spent::default() {
+        context.note_idle_share(last.idle_percent as f32 / 100.0);
+    }
 }
 
 fn microseconds(time: Duration) -> u64 {

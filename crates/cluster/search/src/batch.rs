@@ -3,13 +3,15 @@
 //! They share one place in the admission queue, one read of the log, the check of an old snapshot and the round
 //! for its hash chain. Many of them then run at once, so that they share passes over the vectors, and packets.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
-use tideline_model::{Answer, Error, Result, Search, Snapshot};
+use tideline_model::{Answer, Error, Filter, Held, Result, Search, Snapshot};
 use tideline_scheduler::{Demand, Lane, Phase, RequestContext};
 
+use crate::accounting::is_refusal;
 use crate::coordinator::Coordinator;
 use crate::requests::Registration;
 use crate::trace::Trace;
@@ -21,6 +23,7 @@ const MAX_RUNNING: usize = 256;
 const MAX_RUNNING_HITS: u32 = Search::MAX_K;
 
 /// One search of a batch. Its own snapshot and grant are ignored.
+#[derive(Clone)]
 pub struct BatchedSearch {
     pub search: Search,
     pub options: Options,
@@ -83,31 +86,55 @@ impl Coordinator<'_> {
         searches: Vec<BatchedSearch>,
         mut take: impl FnMut(usize, Answer, &RequestContext) -> Result<()>,
     ) -> Result<()> {
-        let mut waiting = searches.into_iter().enumerate().peekable();
-        let (mut running, mut hits) = (FuturesUnordered::new(), 0);
+        let mut waiting = VecDeque::from_iter(searches.into_iter().enumerate());
+        let (mut running, mut hits, mut most_running) = (FuturesUnordered::new(), 0, MAX_RUNNING);
         loop {
-            while let Some((place, mut next)) =
-                waiting.next_if(|(_, it)| self.has_room(running.len(), hits + it.search.k))
+            while let Some((_, next)) = waiting.front()
+                && (running.is_empty() || running.len() < most_running && self.has_room(hits + next.search.k))
             {
+                let spare = if most_running > 1 { self.spare_copy(next) } else { None };
+                // A search that can't begin again must have the node to itself.
+                most_running = if spare.is_some() { most_running } else { 1 };
+                let Some((place, mut next)) = waiting.pop_front_if(|_| running.len() < most_running) else {
+                    break;
+                };
                 let k = next.search.k;
                 hits += k;
-                // The place is taken at once, so that `has_room` counts it for the next search.
+                // The places are taken at once, so that `has_room` counts them for the next search.
                 let registration = self.searcher.requests.admit(next.options.request_id.take());
                 let registration = registration.map_err(|error| error.in_batch_at(place))?;
-                running.push(async move { (place, k, self.answer_one(next, registration).await) });
+                let in_window = (!running.is_empty()).then(|| self.searcher.admission.begin_in_batch());
+                running.push(async move {
+                    let outcome = self.answer_one(next, registration).await;
+                    in_window.filter(|_| outcome.is_ok()).inspect(|it| it.note_served());
+                    (place, k, spare, outcome)
+                });
             }
-            let Some((place, k, outcome)) = running.next().await else { return Ok(()) };
+            let Some((place, k, spare, outcome)) = running.next().await else { return Ok(()) };
+            hits -= k;
+            // What a search will take can't be told beforehand, so the others may have left it no room.
+            if let Some((again, _held)) = spare.filter(|_| is_refusal(&outcome)) {
+                most_running = running.len().clamp(1, most_running);
+                waiting.push_front((place, again));
+                continue;
+            }
             let (answer, context) = outcome.map_err(|error| error.in_batch_at(place))?;
             take(place, answer, &context)?;
-            hits -= k;
         }
     }
 
-    /// A batch was admitted as one request. So it runs more than one search only while the node has room to spare.
-    fn has_room(&self, running: usize, hits: u32) -> bool {
-        let Searcher { requests, admission, .. } = self.searcher;
-        let is_within_limits = running < MAX_RUNNING && hits <= MAX_RUNNING_HITS;
-        running == 0 || is_within_limits && requests.has_places_to_spare() && !admission.is_overloaded()
+    /// A copy with which the search can begin again, and its memory, if there is any.
+    fn spare_copy(&self, next: &BatchedSearch) -> Option<(BatchedSearch, Held)> {
+        let held = self.room.hold(next.search.filter.as_ref().map_or(0, Filter::value_bytes)).ok()?;
+        Some((next.clone(), held))
+    }
+
+    /// A batch was admitted as one request. So it runs more than one search only while there is room to spare.
+    fn has_room(&self, hits: u32) -> bool {
+        let Searcher { requests, admission, log, .. } = self.searcher;
+        hits <= MAX_RUNNING_HITS
+            && requests.has_places_to_spare()
+            && admission.has_room_in_batch(log.cluster_state().nodes().len())
     }
 
     async fn answer_one(

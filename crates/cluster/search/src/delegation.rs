@@ -21,7 +21,7 @@ use tideline_protocol::{Gather, Round, RoundPlan, ShardRequest, ShardTarget, Tas
 use tideline_scheduler::{Phase, RequestContext, timed};
 use tideline_state::Collection;
 use tideline_transport::{decode, encode};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::accounting::{Admitted, admitted, is_refusal};
 use crate::coordinator::Coordinator;
@@ -34,6 +34,8 @@ use crate::{Asker, Searched, Searcher};
 /// A coordinator gives up this long before the deadline, or a sixteenth of the time if that is less. So its error,
 /// which names the shards that it waited for, arrives in time.
 const LONGEST_MARGIN: Duration = Duration::from_millis(100);
+/// The cluster is full if searches usually wait for this share of the latency goal.
+const FULL_WAIT_GOALS: f64 = 0.33;
 /// A request is held this many times while it is encoded or decoded.
 const REQUEST_COPIES: usize = 3;
 /// About what a hit, a highlight or a bucket takes in an outcome, beside its texts.
@@ -101,7 +103,7 @@ impl Searcher {
         if coordinators.is_empty() {
             return self.answer_here(trace, searched, search, asker, None).await;
         }
-        let (began, before) = (Instant::now(), time_on_shards());
+        let (began, before, usual_wait) = (Instant::now(), time_on_shards(), self.admission.mean_wait());
         let delegated =
             Box::pin(self.delegate(trace, searched, &search, asker, &coordinators, drawn_from)).await;
         let (first, busy_share, answer) = match delegated {
@@ -120,8 +122,11 @@ impl Searcher {
         self.rounds.rotas.paces.lock().note_wait(coordinators[0], Work::Coordination, wait, Instant::now());
         self.rounds.traffic.note(busy_share, drawn_from);
         let has_time = || RequestContext::current().time_left().is_none_or(|left| left > LONGEST_MARGIN);
+        // On a full cluster, a second try of a search that is late already would only make others late too.
+        let goal = self.admission.latency_goal();
+        let is_too_late = began.elapsed() >= goal && usual_wait > goal.mul_f64(FULL_WAIT_GOALS);
         // One coordinator that refuses may just be slow. Once a second has, this node takes the cluster to be full.
-        let may_be_slow = is_turned_away && !self.admission.is_shedding();
+        let may_be_slow = is_turned_away && !self.admission.is_shedding() && !is_too_late;
         let is_own = first == self.network.me();
         let answer = match answer {
             Err(error) if (may_be_slow || may_be_for_a_broken_link(&error, is_own)) && has_time() => {
@@ -135,6 +140,10 @@ impl Searcher {
         };
         if is_turned_away && is_refusal(&answer) {
             self.admission.note_refused();
+            if let Some(pause) = self.admission.refusal_pause() {
+                let left = RequestContext::current().time_left().unwrap_or(Duration::MAX);
+                timed(Phase::Admission, sleep(pause.min(left / 2))).await;
+            }
         }
         answer
     }

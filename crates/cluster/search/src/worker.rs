@@ -380,6 +380,7 @@ impl LeafTask {
         let (context, replication) = (RequestContext::current(), &self.worker.replication);
         replication.note_work(self.ask.collection, context.time_in(Phase::Cpu));
         let cores = self.worker.engine.scheduler().cores() * replication.replicas.warmth();
+        context.note_idle_share(self.worker.engine.scheduler().idle_share());
         let idle = *self.channel.waited_for_cutoff.lock();
         self.channel.send(Reply::Spent(spent_by(&context, self.began.elapsed(), idle, cores)));
     }

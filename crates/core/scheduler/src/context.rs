@@ -63,6 +63,7 @@ pub struct RequestContext {
     local_cpu_ns: AtomicU64,
     uncharged_ns: AtomicU64,
     disk_reads: AtomicU64,
+    idle_share: Mutex<Option<f32>>,
 }
 
 impl RequestContext {
@@ -85,6 +86,7 @@ impl RequestContext {
             nanoseconds: Default::default(),
             uncharged_ns: AtomicU64::new(0),
             disk_reads: AtomicU64::new(0),
+            idle_share: Mutex::default(),
         })
     }
 
@@ -152,6 +154,17 @@ impl RequestContext {
     /// How many of the request's reads have missed the page cache.
     pub fn disk_reads(&self) -> u64 {
         self.disk_reads.load(Relaxed)
+    }
+
+    /// Takes the [idle share](crate::Scheduler::idle_share) of a node that the request has waited for.
+    pub fn note_idle_share(&self, share: f32) {
+        let mut least = self.idle_share.lock();
+        *least = Some(least.unwrap_or(share).min(share));
+    }
+
+    /// That of the busiest such node, or 0 if none has told.
+    pub fn idle_share(&self) -> f32 {
+        self.idle_share.lock().unwrap_or_default()
     }
 
     pub fn time_in(&self, phase: Phase) -> Duration {

@@ -1,4 +1,4 @@
-//! Measures how much of their cores the scheduler's threads really get. No IO.
+//! Measures how much of their cores the scheduler's threads really get, and how long they idle. No IO.
 //!
 //! Other programs, a host's other guests, a quota and the node's own async threads all make a turn take longer than
 //! its CPU time. Only turns show that, so an idle node is presumed to recover.
@@ -17,6 +17,33 @@ const STEADY_MEMORY: Duration = Duration::from_millis(1500);
 const SUDDEN_FALL: f32 = 0.8;
 /// Without turns, a slowdown is forgotten in this time.
 const IDLE_MEMORY: Duration = Duration::from_secs(10);
+/// The share of idle time is measured over at least this long.
+const IDLE_PERIOD: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct IdleShare {
+    period_began: Option<Instant>,
+    time_in_turns: Duration,
+    /// That of the period before.
+    share: f32,
+}
+
+impl IdleShare {
+    pub fn note_turn(&mut self, elapsed: Duration) {
+        self.time_in_turns += elapsed;
+    }
+
+    /// From 0 to 1. It is 0 during the first period.
+    pub fn value(&mut self, threads: usize, now: Instant) -> f32 {
+        let period = now - *self.period_began.get_or_insert(now);
+        if period >= IDLE_PERIOD {
+            let busy_share =
+                std::mem::take(&mut self.time_in_turns).div_duration_f32(period) / threads as f32;
+            (self.period_began, self.share) = (Some(now), (1.0 - busy_share).max(0.0));
+        }
+        self.share
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct CoreShare {
@@ -49,6 +76,17 @@ impl CoreShare {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn threads_are_idle_for_the_time_outside_their_turns() {
+        let (mut idle, began) = (IdleShare::default(), Instant::now());
+        assert_eq!(idle.value(4, began), 0.0);
+        let shares = [(1, 1), (2, 5), (3, 0)].map(|(second, seconds_in_turns)| {
+            idle.note_turn(Duration::from_secs(seconds_in_turns));
+            idle.value(4, began + Duration::from_secs(second))
+        });
+        assert_eq!(shares, [0.75, 0.0, 1.0]);
+    }
 
     #[test]
     fn a_fall_shows_at_once_and_a_recovery_slowly() {

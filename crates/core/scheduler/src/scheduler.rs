@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::cores::CoreShare;
+use crate::cores::{CoreShare, IdleShare};
 use crate::fair_queue::{FairQueue, Length, MAX_LEAD};
 use crate::heaps::{is_asked_to_release_heap, release_heap};
 use crate::lane::{BATCH_DELAY, Lane};
@@ -71,6 +71,7 @@ struct State {
     /// The threads that have handed over their core.
     waiting_threads: usize,
     core_share: CoreShare,
+    idle_share: IdleShare,
     /// A simulated turn lasts its cost, and this many times that in addition.
     simulated_loss: u32,
     is_closed: bool,
@@ -195,6 +196,12 @@ impl Scheduler {
         pool.cores as f32 * pool.state.lock().core_share.value(Instant::now())
     }
 
+    /// For which share of the time the threads of short turns have lately had none.
+    pub fn idle_share(&self) -> f32 {
+        let pool = self.pool(Lane::Short);
+        pool.state.lock().idle_share.value(pool.cores, Instant::now())
+    }
+
     /// Makes simulated turns last `times` their cost, as if other programs had the rest of the cores.
     pub fn slow_down(&self, times: u32) {
         self.0.0.iter().for_each(|pool| pool.state.lock().simulated_loss = times - 1);
@@ -236,6 +243,7 @@ impl State {
     }
 
     fn settle(&mut self, EndedTurn { context, cpu, elapsed, next }: EndedTurn) {
+        self.idle_share.note_turn(elapsed);
         self.core_share.note_turn(cpu, elapsed, self.active_threads.max(1));
         self.queue.charge_turn(context.account, length_of(&context), context.take_uncharged(), cpu);
         if let Some((lane, work)) = next {

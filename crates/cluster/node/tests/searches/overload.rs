@@ -1,11 +1,12 @@
 //! More searches than the cluster can do, through every node.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tideline_model::{ErrorCode, NodeId, Search};
-use tideline_protocol::{Frame, Order};
-use tideline_search::{Options, Searcher};
+use tideline_model::{Answer, ErrorCode, NodeId, Query, Ranking, Rrf, Search};
+use tideline_protocol::{Frame, NodeRequest, Order, Reply};
+use tideline_search::{BatchedSearch, Options, Searcher, Settings};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{CASES, Cluster, Packet};
@@ -204,4 +205,84 @@ async fn a_search_that_waits_for_room_at_its_coordinator_can_be_cancelled() {
         futures::join!(flood(&cluster, &search, 600), tokio::time::timeout(4 * GOAL, cancelled));
     let error = cancelled.unwrap().unwrap_err();
     assert!(error.code == ErrorCode::Incomplete && error.message.contains("cancelled"), "{error}");
+}
+
+async fn with_many_places(nodes: usize, latency_goal: Duration) -> Cluster {
+    let settings = Settings {
+        max_searches: 4096,
+        max_attempts: 4096,
+        page_hits: 1024,
+        latency_goal,
+        longest_tick: latency_goal / 100,
+        ..Settings::small()
+    };
+    Cluster::with_settings(settings, |_| "", 3, nodes as u32, 1, 3).await
+}
+
+/// Every other search waits for seven tenths of the goal, which its nodes report as a wait for company in a pass.
+#[tokio::test(start_paused = true)]
+async fn no_search_is_refused_for_a_wait_on_idle_cores() {
+    const HOLD: Duration = Duration::from_millis(280);
+    const OF_HELD: Duration = Duration::from_secs(1000);
+    for nodes in [3, NODES] {
+        let mut cluster = with_many_places(nodes, HOLD * 10 / 7).await;
+        cluster.nodes.iter().for_each(|node| node.env.make_threads_prompt());
+        let (search, mut held) = (cluster.vector_search(), BTreeSet::new());
+        cluster.tamper(move |mut packet| {
+            let is_delegation = packet.is_delegation();
+            match &mut packet.frame {
+                Frame::Order(attempt, order) => {
+                    let is_to_wait =
+                        |ask: &NodeRequest| Duration::from_micros(ask.client.time_left_us) > OF_HELD / 2;
+                    if !is_delegation && matches!(order, Order::Ask(ask) if is_to_wait(ask)) {
+                        held.insert(attempt.round);
+                    }
+                    if held.contains(&attempt.round) {
+                        return packet.after(HOLD);
+                    }
+                }
+                Frame::Reply(attempt, Reply::Spent(spent)) if held.contains(&attempt.round) => {
+                    spent.queue_us += HOLD.as_micros() as u64
+                }
+                _ => {}
+            }
+            packet.pass()
+        });
+        let one = async |number: u32| {
+            sleep(GOAL * number / 400).await;
+            // The nodes have measured their idle time before any search is held.
+            let timeout = if number.is_multiple_of(2) && number > 200 { OF_HELD } else { 10 * GOAL };
+            let options = Options { timeout, ..Options::default() };
+            cluster.nodes[number as usize % nodes].searcher.search(CASES, search.clone(), options).await.err()
+        };
+        let errors = Vec::from_iter(join_all((0..2000).map(one)).await.into_iter().flatten());
+        assert!(errors.is_empty(), "{} failed on {nodes} nodes: {}", errors.len(), errors[0]);
+    }
+}
+
+/// A fusion takes memory for its windows, whatever its `k`.
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_answered_although_only_a_few_of_its_searches_fit_at_once() {
+    let mut cluster = with_many_places(3, GOAL).await;
+    let fused = std::iter::repeat_with(|| cluster.adversary.search()).find_map(|it| match it.query {
+        Query::Rrf(rrf) => Some(Query::Rrf(Rrf { window: 20_000, ..rrf })),
+        Query::Ranked(_) => None,
+    });
+    let search = Search { query: fused.unwrap(), ..Search::top(10, Ranking::Listing) };
+    let node = &cluster.nodes[0];
+    node.env.memory.set_limit(1 << 30);
+    let _taken = node
+        .env
+        .memory
+        .room_for_searches()
+        .hold(node.env.memory.most_for_searches() as usize - (2 << 20))
+        .unwrap();
+    let (expected, mut answered) = (cluster.check(0, &search).await.hits, BTreeSet::new());
+    let searches = vec![BatchedSearch { search, options: Options::default() }; 100];
+    let take = |place, answer: Answer, _: &_| {
+        assert!(answer.hits == expected && answered.insert(place));
+        Ok(())
+    };
+    node.searcher.search_all(CASES, None, searches, Options::default(), take).await.unwrap();
+    assert_eq!(answered.len(), 100);
 }

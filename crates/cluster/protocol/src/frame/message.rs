@@ -298,6 +298,9 @@ pub struct Spent {
     /// How many thousandths of a core the node has for scans at present, or 0 if it doesn't say.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub millicores: u64,
+    /// For how much of the time the node's scheduler has lately been idle, or 0 if it doesn't say.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub idle_percent: u64,
 }
 
 fn is_zero(number: &u64) -> bool {

@@ -8,18 +8,12 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::base_wait::{BaseWait, Wait};
 use super::fading::{FadingMean, FadingSum};
 
 /// The mean wait includes an imagined search of this weight that did not wait, so that it returns to
 /// zero when no search ends.
 const PRIOR_SEARCHES: f64 = 0.05;
-/// The base wait rises by this share of the way to each wait that is measured at a low concurrency.
-const BASE_WAIT_STEP: f64 = 0.01;
-/// The base wait is at most this share of the latency goal.
-const LONGEST_BASE_WAIT: f64 = 0.6;
-/// The least of a few waits may itself be mostly queueing, as when a flood meets a node that has just
-/// started. So the base wait is trusted by half after this many searches, and more with each further one.
-const SEARCHES_TO_TRUST_BASE: f64 = 4.0;
 /// A mean over a whole goal would admit a sudden overload in full until most of its searches were late. So a
 /// second mean remembers only this share of the goal. It includes this many imagined searches that did not
 /// wait, so that it counts only where many searches end.
@@ -34,20 +28,25 @@ const SEMIDEVIATION_PRIOR_SEARCHES: f64 = 20.0;
 /// such as a paused node, and a lower limit would not help them.
 pub(super) const LEAST_TAIL_FACTOR: f64 = 1.5;
 const MOST_TAIL_FACTOR: f64 = 3.0;
+/// For this many goals after a load has begun, so many more searches may end in a goal than have been counted.
+/// A coordinator that sees a dozen a second often counts only half of that at first.
+const YOUNG_LOAD_GOALS: u32 = 5;
+const UNCOUNTED_SEARCHES: f64 = 8.0;
+/// A load begins with the first answer after a pause of this many goals.
+const PAUSE_GOALS: u32 = 2;
 /// For how many latency goals refusals are remembered. All else is remembered for one.
 const REFUSAL_MEMORY_GOALS: f64 = 1.5;
 
 pub(super) struct Load {
     goal: Duration,
     served: FadingSum,
+    load_began: Instant,
     refused: FadingSum,
     wait_seconds: FadingMean,
     latest_wait_seconds: FadingMean,
     /// The squares of the seconds by which waits were above the mean.
     semivariance: FadingMean,
-    waits_measured: f64,
-    /// What searches wait even when few are running, as on a slow network. No limit can shorten it.
-    base_wait: Duration,
+    base_wait: BaseWait,
 }
 
 impl Load {
@@ -55,16 +54,19 @@ impl Load {
         Self {
             goal,
             served: FadingSum::new(goal, now),
+            load_began: now,
             refused: FadingSum::new(goal.mul_f64(REFUSAL_MEMORY_GOALS), now),
             wait_seconds: FadingMean::new(goal, now),
             latest_wait_seconds: FadingMean::new(goal.mul_f64(LATEST_WAIT_MEMORY), now),
             semivariance: FadingMean::new(goal, now),
-            waits_measured: 0.0,
-            base_wait: goal.mul_f64(LONGEST_BASE_WAIT),
+            base_wait: BaseWait::new(goal, now),
         }
     }
 
     pub fn note_served(&mut self, now: Instant) {
+        if now > self.served.updated_at + self.goal * PAUSE_GOALS {
+            self.load_began = now;
+        }
         self.served = self.served.skip_long_pause(now);
         self.served.add(1.0, now);
     }
@@ -73,14 +75,9 @@ impl Load {
         self.refused.add(1.0, now);
     }
 
-    pub fn note_wait(&mut self, wait: Duration, is_concurrency_low: bool, now: Instant) {
-        if wait < self.base_wait {
-            self.base_wait = wait;
-        } else if is_concurrency_low {
-            let risen = self.base_wait + (wait - self.base_wait).mul_f64(BASE_WAIT_STEP);
-            self.base_wait = risen.min(self.goal.mul_f64(LONGEST_BASE_WAIT));
-        }
-        self.waits_measured += 1.0;
+    pub fn note_wait(&mut self, wait: Wait, is_concurrency_low: bool, now: Instant) {
+        self.base_wait.note(wait, is_concurrency_low, now);
+        let wait = wait.all;
         // One search that was stuck for a minute must not outweigh hundreds that were prompt.
         let seconds = wait.min(self.goal).as_secs_f64();
         self.wait_seconds.add(seconds, now);
@@ -92,6 +89,12 @@ impl Load {
     /// cluster can do afterwards, so a long pause lowers this no further.
     pub fn served_per_goal(&self, now: Instant) -> f64 {
         self.served.skip_long_pause(now).value(now)
+    }
+
+    /// The same, for a judgement that must not rest on a count that is low by chance.
+    pub fn generous_served_per_goal(&self, now: Instant) -> f64 {
+        let is_young = now < self.load_began + self.goal * YOUNG_LOAD_GOALS;
+        self.served_per_goal(now) + if is_young { UNCOUNTED_SEARCHES } else { 0.0 }
     }
 
     /// How many searches were refused for each one that was served.
@@ -108,7 +111,7 @@ impl Load {
     /// How many times longer a slow search queues than the mean one. It depends on the mix of searches, since
     /// cheap ones pass the queues in which shared scans wait.
     pub fn tail_factor(&self, now: Instant) -> f64 {
-        let queueing = self.mean_wait(now).saturating_sub(self.base_wait).as_secs_f64();
+        let queueing = self.mean_wait(now).saturating_sub(self.base_wait.value()).as_secs_f64();
         let semideviation = self.semivariance.value(SEMIDEVIATION_PRIOR_SEARCHES, now).sqrt();
         let factor = 1.0 + SLOW_SEMIDEVIATIONS * semideviation / queueing.max(f64::EPSILON);
         factor.clamp(LEAST_TAIL_FACTOR, MOST_TAIL_FACTOR)
@@ -117,8 +120,7 @@ impl Load {
     /// How many times longer the queues behind `wait` could be before they take `target_share` of the time
     /// that the base wait leaves of the goal. It is infinite if there are no queues.
     pub fn headroom(&self, wait: Duration, target_share: f64) -> f64 {
-        let trust = self.waits_measured / (self.waits_measured + SEARCHES_TO_TRUST_BASE);
-        let queueing = wait.saturating_sub(self.base_wait.mul_f64(trust));
+        let queueing = wait.saturating_sub(self.base_wait.trusted());
         self.queueing_target(target_share).div_duration_f64(queueing)
     }
 
@@ -145,10 +147,10 @@ impl Load {
 
     /// The wait at which queues take `share` of the time that the base wait leaves of the goal.
     pub fn target_wait(&self, share: f64) -> Duration {
-        self.base_wait + self.queueing_target(share)
+        self.base_wait.value() + self.queueing_target(share)
     }
 
     fn queueing_target(&self, share: f64) -> Duration {
-        (self.goal - self.base_wait).mul_f64(share)
+        (self.goal - self.base_wait.value()).mul_f64(share)
     }
 }

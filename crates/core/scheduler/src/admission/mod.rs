@@ -4,9 +4,12 @@
 //! A search is admitted by the node that coordinates it. In a large cluster those are few, and so each sees enough
 //! searches to tell an overload from chance. A node that hands a search over only [watches](Admission::watch) it.
 
+mod base_wait;
+mod batches;
 #[cfg(test)]
 mod clients;
 mod fading;
+mod floods;
 mod lateness;
 mod load;
 #[cfg(test)]
@@ -26,6 +29,7 @@ use tideline_model::{Error, ErrorCode, Result};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
+use base_wait::Wait;
 pub use fading::FadingMean;
 pub use policy::Demand;
 use policy::{Decision, Policy, Request};
@@ -53,6 +57,9 @@ pub struct Permit {
     request: Request,
     waits_at: Option<Place>,
 }
+
+/// The place of a search that runs beside others of its batch, until it is dropped.
+pub struct PlaceInBatch(Arc<Admission>);
 
 impl Admission {
     pub fn new(latency_goal: Duration) -> Arc<Self> {
@@ -130,6 +137,16 @@ impl Admission {
     pub fn watch(self: &Arc<Self>) -> Permit {
         let (account, number) = (RequestContext::current().account, self.requests.fetch_add(1, Relaxed));
         self.begin(Request { account, demand: Demand::Read, number })
+    }
+
+    /// Whether a batch may run one more search beside its first, in a cluster of so many nodes.
+    pub fn has_room_in_batch(&self, nodes: usize) -> bool {
+        !self.is_overloaded() && self.policy.lock().batches.has_room(nodes, Instant::now())
+    }
+
+    pub fn begin_in_batch(self: &Arc<Self>) -> PlaceInBatch {
+        self.policy.lock().batches.running += 1;
+        PlaceInBatch(self.clone())
     }
 
     /// Call if the current search was [watched](Self::watch), and was refused elsewhere.
@@ -236,10 +253,14 @@ impl Permit {
         let mut policy = self.admission.policy.lock();
         let now = Instant::now();
         let wait = took.saturating_sub(context.time_in(Phase::Work));
-        policy.note_wait(wait, now);
+        policy.note_wait(
+            context.account,
+            Wait::new(wait, context.time_in(Phase::Queue), context.idle_share()),
+            now,
+        );
         policy.usage.note_search(context.account, context.time_in(Phase::Cpu), wait, now);
         if is_served {
-            policy.note_served(context.account, wait + context.time_in(Phase::Admission), now);
+            policy.note_served(context.account, context.time_in(Phase::Admission), wait, now);
         }
         if policy.is_busy(now) {
             note_busy_cluster();
@@ -247,11 +268,24 @@ impl Permit {
     }
 }
 
+impl PlaceInBatch {
+    pub fn note_served(&self) {
+        self.0.policy.lock().batches.note_served(Instant::now());
+    }
+}
+
+impl Drop for PlaceInBatch {
+    fn drop(&mut self) {
+        self.0.policy.lock().batches.running -= 1;
+    }
+}
+
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut policy = self.admission.policy.lock();
         if self.waits_at.and_then(|place| policy.dequeue(self.request, place)).is_none() {
-            policy.end(self.request.number);
+            let ended = policy.end(self.request.number).filter(|it| it.demand == Demand::Read);
+            ended.inspect(|it| policy.floods.note_ended(it.account, Instant::now()));
         }
         drop(policy);
         drop(self.admission.lock_and_review());
@@ -292,6 +326,16 @@ mod tests {
         advance(10 * GOAL).await;
         assert!(is_admitted_at_once(&admission, "loader", large).await.is_some());
         assert_eq!(admission.waiting(large), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_users_small_writes_wait_for_none_of_its_large_ones() {
+        let (admission, large) = (congested().await, Demand::Write { bytes: 8 << 20 });
+        let _running = admission.admit(large).await.unwrap();
+        let mut waiting = std::pin::pin!(admission.admit(large));
+        assert!(timeout(Duration::ZERO, &mut waiting).await.is_err());
+        assert!(timeout(Duration::ZERO, admission.admit(SMALL)).await.is_ok_and(|it| it.is_ok()));
+        assert_eq!(admission.waiting(SMALL), 1);
     }
 
     #[tokio::test(start_paused = true)]

@@ -10,6 +10,7 @@ use tideline_corpus::SeededRng;
 use tokio::time::Instant;
 
 use super::REVIEW_INTERVAL;
+use super::base_wait::Wait;
 use super::policy::{Decision, Demand, Policy, Request};
 use crate::Account;
 use crate::fair_queue::Place;
@@ -50,6 +51,10 @@ struct Run {
     stuck: f64,
     /// This share of the searches needs no cores, as keyword searches pass the queue of shared scans.
     cheap: f64,
+    /// The others first wait this long for company in a pass, however idle the cores are.
+    hold: f64,
+    /// They spend that time in the network instead.
+    is_hold_in_network: bool,
 }
 
 /// Its times are in microseconds, and its cost in millionths of a mean search.
@@ -63,6 +68,10 @@ struct Search {
 }
 
 impl Search {
+    fn is_among(self, share: f64) -> bool {
+        ((self.cost % 100) as f64) < 100.0 * share
+    }
+
     fn request(self) -> Request {
         Request { account: Account::default(), demand: Demand::Read, number: self.number }
     }
@@ -80,6 +89,7 @@ struct World {
     unadmitted: BTreeSet<Search>,
     /// By the work given at which each ends.
     scanning: BinaryHeap<Reverse<(u64, Search)>>,
+    held: VecDeque<(f64, Search)>,
     ending: VecDeque<(f64, Search)>,
     stuck: VecDeque<(f64, Search)>,
     offered: usize,
@@ -107,6 +117,7 @@ impl World {
             given: 0.0,
             waiting: BinaryHeap::new(),
             scanning: BinaryHeap::new(),
+            held: VecDeque::new(),
             ending: VecDeque::new(),
             stuck: VecDeque::new(),
             offered: 0,
@@ -160,11 +171,12 @@ impl World {
 
     fn begin(&mut self, search: Search, second: f64) {
         let search = Search { began: micros(second), ..search };
-        let is_among = |share: f64| ((search.cost % 100) as f64) < 100.0 * share;
-        if second >= LEAD_IN && is_among(self.run.stuck) {
+        if second >= LEAD_IN && search.is_among(self.run.stuck) {
             self.stuck.push_back((second + STUCK_FOR, search));
-        } else if is_among(self.run.cheap) {
+        } else if search.is_among(self.run.cheap) {
             self.ending.push_back((second + self.run.delay, search));
+        } else if self.run.hold > 0.0 {
+            self.held.push_back((second + self.run.hold, search));
         } else {
             self.scanning.push(Reverse((self.given as u64 + search.cost, search)));
         }
@@ -201,9 +213,14 @@ impl World {
     }
 
     fn work(&mut self, second: f64, now: Instant) {
+        while let Some((_, search)) = self.held.pop_front_if(|(end, _)| *end <= second) {
+            self.scanning.push(Reverse((self.given as u64 + search.cost, search)));
+        }
         let queue = self.scanning.len() as f64 / CAPACITY;
+        let busy_share = 0.3 + 0.9 * queue / (queue + 0.15);
+        let idle_share = 1.0 - busy_share as f32;
         if queue > 0.0 && !(0.0..self.run.stall).contains(&(second - LEAD_IN - 6.0)) {
-            let pace = (0.3 + 0.9 * queue / (queue + 0.15)) / (1.0 + (queue - 1.0).max(0.0) / 2.0);
+            let pace = busy_share / (1.0 + (queue - 1.0).max(0.0) / 2.0);
             self.given += 1e6 * STEP.as_secs_f64() * pace / queue;
         }
         while self.scanning.peek().is_some_and(|first| first.0.0 as f64 <= self.given) {
@@ -214,7 +231,7 @@ impl World {
         while let Some((_, search)) = self.stuck.pop_front_if(|(end, _)| *end <= second) {
             self.policies[search.coordinator].end(search.number);
         }
-        while let Some((_, Search { came, began, coordinator, number, .. })) =
+        while let Some((_, search @ Search { came, began, coordinator, number, .. })) =
             self.ending.pop_front_if(|(end, _)| *end <= second)
         {
             let since = |then| Duration::from_micros(micros(second) - then);
@@ -222,8 +239,12 @@ impl World {
                 let own_work =
                     Duration::from_secs_f64(if self.run.is_delay_work { self.run.delay } else { 0.0 });
                 let policy = &mut self.policies[coordinator];
-                policy.note_wait(since(began).saturating_sub(own_work), now);
-                policy.note_served(Account::default(), since(came).saturating_sub(own_work), now);
+                let is_held = !search.is_among(self.run.cheap) && !self.run.is_hold_in_network;
+                let for_turns = Duration::from_secs_f64(if is_held { self.run.hold } else { 0.0 });
+                let wait = Wait::new(since(began).saturating_sub(own_work), for_turns, idle_share);
+                policy.note_wait(Account::default(), wait, now);
+                let for_room = Duration::from_micros(began - came);
+                policy.note_served(Account::default(), for_room, since(began).saturating_sub(own_work), now);
                 policy.end(number);
                 self.review(coordinator, second, now);
             }
@@ -256,8 +277,8 @@ fn play(run: Run) -> World {
     world
 }
 
-fn at_highest_rate((spread, delay): (f64, f64), cheap: f64, seed: u64) -> Run {
-    let run = Run {
+fn unloaded((spread, delay): (f64, f64), cheap: f64, seed: u64) -> Run {
+    Run {
         seed,
         coordinators: 1,
         spread,
@@ -271,9 +292,15 @@ fn at_highest_rate((spread, delay): (f64, f64), cheap: f64, seed: u64) -> Run {
         seconds: 30.0,
         stuck: 0.0,
         cheap,
+        hold: 0.0,
+        is_hold_in_network: false,
         delay,
         is_delay_work: false,
-    };
+    }
+}
+
+fn at_highest_rate(cluster: (f64, f64), cheap: f64, seed: u64) -> Run {
+    let run = unloaded(cluster, cheap, seed);
     let holds = |&rate: &u32| {
         let world = play(Run { highest: rate.into(), ..run });
         world.in_time * 100 >= world.counted * 99
@@ -390,6 +417,30 @@ fn a_network_that_turns_slow_is_no_overload() {
     assert_eq!(worst(|run| Run { load: 0.7, delay: run.delay + 0.2, slowdown: 0.2, ..run }).0, 0.0);
 }
 
+/// Half of the searches wait for company, as on nodes that make their passes rarer. All of them can still be in time.
+#[test]
+fn a_wait_on_idle_cores_gets_no_search_refused() {
+    for (seed, (hold, delay)) in (1..).zip([(0.25, 0.5), (0.5, 0.3), (0.75, 0.04)]) {
+        for highest in [300.0, 1000.0] {
+            for coordinators in [1, 3, 12, 24] {
+                let cluster = unloaded((0.5, delay), 0.5, seed);
+                let run = Run { highest, hold, coordinators, may_refuse: true, seconds: 15.0, ..cluster };
+                let World { refused, in_time, counted, .. } = play(run);
+                assert!(refused == 0 && in_time * 100 >= counted * 99, "{refused} refused in {run:?}");
+            }
+        }
+    }
+}
+
+/// Half of the searches have more rounds than the others, on a slow network.
+#[test]
+#[should_panic = "a known issue"]
+fn a_slow_network_gets_no_search_refused_if_some_have_more_rounds() {
+    let cluster = unloaded((0.5, 0.3), 0.5, 1);
+    let run = Run { highest: 300.0, hold: 0.5, is_hold_in_network: true, may_refuse: true, ..cluster };
+    assert_eq!(play(run).refused, 0, "a known issue: see README.md");
+}
+
 #[test]
 fn refusals_end_with_the_overload() {
     assert!(worst(|run| Run { load: 0.7, lead_in: 2.0, ..run }).0 <= 1.0);
@@ -412,15 +463,13 @@ fn no_coordinator_refuses_searches_by_chance_below_the_highest_rate() {
     }
 }
 
-/// Three of forty seeds show this.
 #[test]
-#[should_panic = "a known issue"]
 fn a_hundred_coordinators_that_have_just_started_refuse_nothing_below_the_highest_rate() {
     let refused = [27, 30, 43].map(|seed| {
         play(Run { coordinators: 100, load: 0.9, quiet: LEAD_IN, ..at_highest_rate(CLUSTERS[3], 0.0, seed) })
             .refused
     });
-    assert_eq!(refused, [0; 3], "a known issue: see README.md");
+    assert_eq!(refused, [0; 3]);
 }
 
 #[test]
@@ -459,7 +508,8 @@ fn small_writes_that_a_split_has_slowed_are_not_refused() {
     let (mut policy, mut running, mut waiting) = (Policy::new(GOAL, start), VecDeque::new(), VecDeque::new());
     for number in 0..2000 {
         let now = start + gap * number;
-        policy.note_wait(Duration::from_millis(if number == 0 { 0 } else { 175 }), now);
+        let wait = Duration::from_millis(if number == 0 { 0 } else { 175 });
+        policy.note_wait(Account::default(), Wait::new(wait, Duration::ZERO, 0.0), now);
         while let Some((_, ended)) = running.pop_front_if(|(end, _)| *end <= now) {
             policy.end(ended);
         }

@@ -11,6 +11,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::base_wait::Wait;
+use super::batches::Batches;
+use super::floods::{Floods, InFlight};
 use super::lateness::Lateness;
 use super::load::{LEAST_TAIL_FACTOR, Load};
 use super::occupancy::Occupancy;
@@ -76,6 +79,9 @@ const QUEUE_TIMEOUT_GOALS: f64 = 5.0;
 /// A user is heavy only with this many searches in flight. One costly search can give anybody far more CPU time
 /// than most have had.
 const HEAVY_SEARCHES: u32 = 3;
+/// So many searches of a flood may wait, even while shedding. A client that resends at once would otherwise keep the
+/// coordinators busy with refusals.
+const MAX_WAITING_OF_FLOOD: u32 = 1024;
 
 /// So many small writes may run on a coordinator, times the searches' headroom, within the two bounds. The
 /// upper bound keeps a flood of large writes waiting in their senders' memory, and not in ours.
@@ -124,6 +130,8 @@ pub(super) struct Policy<W> {
     pub usage: Usage,
     pub threads: Threads,
     pub small_writes: SmallWrites,
+    pub batches: Batches,
+    pub floods: Floods,
     /// How many nodes share the limits that are set for the whole cluster.
     pub coordinators: usize,
     /// How many nodes coordinate. Those of a small cluster share only [`LEAST_SEARCHES`].
@@ -133,7 +141,9 @@ pub(super) struct Policy<W> {
     goal: Duration,
     lateness: Lateness,
     reads: Queue<W>,
-    writes: Queue<W>,
+    /// A loader's writes would fill a common queue, and keep the same user's small ones waiting for seconds.
+    small: Queue<W>,
+    large: Queue<W>,
     running: BTreeMap<u64, Request>,
     /// When each search stops counting as running, if it has not ended by then.
     leases: VecDeque<(Instant, u64)>,
@@ -221,13 +231,16 @@ impl<W> Policy<W> {
             usage: Usage::new(goal, now),
             threads: Threads::new(goal, now),
             small_writes: SmallWrites::new(goal, now),
+            batches: Batches::new(goal, now),
+            floods: Floods::new(goal, now),
             coordinators: 1,
             nodes: 1,
             hands_over: false,
             goal,
             lateness: Lateness::new(goal, now),
             reads: queue(),
-            writes: queue(),
+            small: queue(),
+            large: queue(),
             running: BTreeMap::new(),
             leases: VecDeque::new(),
             last_ended: now,
@@ -277,12 +290,13 @@ impl<W> Policy<W> {
                 (WRITES_AT_THE_TARGET * headroom).max(share).clamp(LEAST_WRITES, MOST_WRITES)
             }
         };
-        self.queue(demand).running.has_room(account, limit)
+        self.queue(request).running.has_room(account, limit)
     }
 
     /// How many searches may be running ahead of this account's next one.
     fn search_limit(&self, account: Account, now: Instant) -> f64 {
-        let (target, deviations) = match (self.threads.are_behind(now), self.is_shedding(account, now)) {
+        let is_overloaded = self.is_shedding(account, now) || self.lateness.is_overloaded(now);
+        let (target, deviations) = match (self.threads.are_behind(now), is_overloaded) {
             (true, _) => (QUEUEING_TARGET_WHILE_BEHIND, 0.0),
             (_, true) => (QUEUEING_TARGET_WHILE_SHEDDING, 0.0),
             _ => (QUEUEING_TARGET, CHANCE_DEVIATIONS),
@@ -293,7 +307,22 @@ impl<W> Policy<W> {
         let concurrency = self.load.concurrency_for(wait, mean_target, deviations, now);
         let proven = self.load.ending_within(QUEUEING_TARGET / LEAST_TAIL_FACTOR, now);
         let most = proven.max(UNPROVEN_SEARCHES / self.coordinators as f64);
-        concurrency.min(most).max(self.least_searches() as f64)
+        let limit = concurrency.min(most).max(self.least_searches() as f64);
+        if !self.floods.is_from(account, now) {
+            return limit;
+        }
+        let headroom = self.load.headroom(self.load.mean_wait(now), BUSY_QUEUEING);
+        let of_flood =
+            self.floods.limit(account, headroom, self.nodes, now).max(self.least_searches() as f64);
+        limit.min(f64::from(self.reads.running.total() - self.reads.running.of_user(account)) + of_flood)
+    }
+
+    fn look_for_flood(&mut self, Request { account, demand, .. }: Request, now: Instant) {
+        let Queue { running, waiting, .. } = &self.reads;
+        if demand == Demand::Read {
+            let own = InFlight { running: running.of_user(account), waiting: waiting.of_user(account) };
+            self.floods.judge(account, own, running.total() + waiting.total(), self.nodes, now);
+        }
     }
 
     /// Whether searches are being shed, none has ended for a whole lease, and the last ones found the cluster busy.
@@ -321,19 +350,22 @@ impl<W> Policy<W> {
     fn may_wait(&self, request: Request, now: Instant) -> bool {
         let Request { account, demand, .. } = request;
         match demand {
+            Demand::Read if self.floods.is_from(account, now) => {
+                self.reads.waiting.of_user(account) < MAX_WAITING_OF_FLOOD
+            }
             Demand::Read => {
                 !self.is_shedding(account, now)
                     && !self.lateness.is_overloaded(now)
                     && !self.has_standing_queue(account, now)
             }
-            _ if request.is_small_write() => self.writes.waiting.has_room(account, MAX_WAITING_SMALL_WRITES),
-            Demand::Write { .. } => self.writes.waiting.has_room(account, MAX_WAITING_WRITES),
+            _ if request.is_small_write() => self.small.waiting.has_room(account, MAX_WAITING_SMALL_WRITES),
+            Demand::Write { .. } => self.large.waiting.has_room(account, MAX_WAITING_WRITES),
         }
     }
 
     fn is_heavy(&self, account: Account, now: Instant) -> bool {
         let in_flight = self.reads.running.of_user(account) + self.reads.waiting.of_user(account);
-        in_flight >= HEAVY_SEARCHES && self.usage.is_heavy(account, now)
+        in_flight >= HEAVY_SEARCHES && self.usage.is_heavy(account, now) || self.floods.is_from(account, now)
     }
 
     fn pressure_on(&self, account: Account, now: Instant) -> &Pressure {
@@ -367,7 +399,7 @@ impl<W> Policy<W> {
             now < stall.seen_at + self.goal * STALL_GRACE_GOALS
                 && backlog <= stall.served_per_goal * f64::from(STALL_GRACE_GOALS)
         });
-        let lateness_goals = backlog / self.load.served_per_goal(now) - 1.0;
+        let lateness_goals = backlog / self.load.generous_served_per_goal(now) - 1.0;
         is_full && !is_left_by_stall && lateness_goals * lasted_goals > LATENESS_TOLERANCE
     }
 
@@ -415,45 +447,50 @@ impl<W> Policy<W> {
         }
     }
 
-    /// Takes all the time that a served search has waited, for room and afterwards.
-    pub fn note_served(&mut self, account: Account, waited: Duration, now: Instant) {
+    /// Takes the times that a served search has waited for room and afterwards.
+    pub fn note_served(&mut self, account: Account, for_room: Duration, afterwards: Duration, now: Instant) {
         self.load.note_served(now);
         let follows_stall =
             self.last_stall.is_some_and(|it| now < it.seen_at + self.goal * STALL_GRACE_GOALS);
-        // An overload that is being shed needs no further sign.
-        if !follows_stall && !self.is_heavy(account, now) && !self.is_shedding(account, now) {
-            self.lateness.note_answer(waited > self.goal && self.is_busy(now), now);
+        if !follows_stall && !self.is_heavy(account, now) {
+            let is_late = for_room + afterwards > self.goal && self.is_busy(now);
+            let was_overdue = for_room > self.goal.mul_f64(OVERDUE_GOALS) && !self.is_shedding(account, now);
+            self.lateness.note_answer(is_late, was_overdue, now);
         }
     }
 
-    /// Takes the wait of a search that is about to end.
-    pub fn note_wait(&mut self, wait: Duration, now: Instant) {
+    /// Takes the wait of a search that is about to end. Those of a flood say nothing of what others can expect.
+    pub fn note_wait(&mut self, account: Account, wait: Wait, now: Instant) {
         self.look_for_stall(now);
         (self.last_ended, self.last_progress) = (now, now);
         let is_concurrency_low = self.reads.running.total() as usize <= self.least_searches();
-        self.load.note_wait(wait, is_concurrency_low, now);
+        if !self.floods.is_from(account, now) {
+            self.load.note_wait(wait, is_concurrency_low, now);
+        }
     }
 
     pub fn begin(&mut self, request: Request, now: Instant) {
-        self.queue_mut(request.demand).running.add(request.account, request.size());
+        self.queue_mut(request).running.add(request.account, request.size());
         self.running.insert(request.number, request);
         if request.demand == Demand::Read {
+            self.look_for_flood(request, now);
             self.leases.push_back((now + self.goal * LEASE_GOALS, request.number));
         }
     }
 
-    pub fn end(&mut self, number: u64) {
-        if let Some(request) = self.running.remove(&number) {
-            self.queue_mut(request.demand).running.remove(request.account, request.size());
-        }
+    pub fn end(&mut self, number: u64) -> Option<Request> {
+        let request = self.running.remove(&number)?;
+        self.queue_mut(request).running.remove(request.account, request.size());
+        Some(request)
     }
 
     pub fn enqueue(&mut self, request: Request, waker: W, now: Instant) -> Place {
+        self.look_for_flood(request, now);
         for pressure in self.pressures_by(request.account, now).filter(|_| request.demand == Demand::Read) {
             pressure.backlogged_since.get_or_insert(now);
             pressure.waiting.insert(request.number);
         }
-        let queue = self.queue_mut(request.demand);
+        let queue = self.queue_mut(request);
         queue.waiting.add(request.account, 1);
         queue.waiters.push(request.account, Length::Short, now, (request, waker))
     }
@@ -461,7 +498,7 @@ impl<W> Policy<W> {
     /// `None` if it has been let in meanwhile.
     pub fn dequeue(&mut self, request: Request, place: Place) -> Option<(Request, W)> {
         let account = request.account;
-        let queue = self.queue_mut(request.demand);
+        let queue = self.queue_mut(request);
         let waiter = queue.waiters.remove(account, place).or_else(|| queue.overdue.remove(account, place))?;
         queue.waiting.remove(account, 1);
         for pressure in [&mut self.of_all, &mut self.of_ordinary] {
@@ -480,14 +517,15 @@ impl<W> Policy<W> {
         }
         self.reads.set_overdue_aside(self.goal.mul_f64(OVERDUE_GOALS), now);
         let passed_for = self.time_to_be_passed(now);
-        let candidates = self.reads.foremost(passed_for, now).chain(self.writes.foremost(passed_for, now));
+        let queues = [&self.reads, &self.small, &self.large];
+        let candidates = queues.into_iter().flat_map(|queue| queue.foremost(passed_for, now));
         let (next, place, was_overdue) =
             { candidates }.find(|&(next, place, _)| self.may_run(next, now - place.since, now))?;
         if was_overdue && now > place.since + passed_for {
             self.in_order_until = now + self.goal * IN_ORDER_GOALS;
         }
         let (request, waker) = self.dequeue(next, place)?;
-        let Queue { waiters, overdue, .. } = self.queue_mut(request.demand);
+        let Queue { waiters, overdue, .. } = self.queue_mut(request);
         let came_from = if was_overdue { overdue } else { waiters };
         came_from.charge(request.account, Length::Short, MAX_LEAD * request.size());
         if request.is_small_write() {
@@ -504,15 +542,27 @@ impl<W> Policy<W> {
         if is_in_order { Duration::ZERO } else { self.goal.mul_f64(PASSED_FOR_GOALS) }
     }
 
+    /// Small and large writes count together.
     pub fn waiting(&self, demand: Demand) -> usize {
-        self.queue(demand).waiting.total() as usize
+        match demand {
+            Demand::Read => self.reads.waiting.total() as usize,
+            Demand::Write { .. } => (self.small.waiting.total() + self.large.waiting.total()) as usize,
+        }
     }
 
-    fn queue(&self, demand: Demand) -> &Queue<W> {
-        if demand == Demand::Read { &self.reads } else { &self.writes }
+    fn queue(&self, request: Request) -> &Queue<W> {
+        match request.demand {
+            Demand::Read => &self.reads,
+            _ if request.is_small_write() => &self.small,
+            Demand::Write { .. } => &self.large,
+        }
     }
 
-    fn queue_mut(&mut self, demand: Demand) -> &mut Queue<W> {
-        if demand == Demand::Read { &mut self.reads } else { &mut self.writes }
+    fn queue_mut(&mut self, request: Request) -> &mut Queue<W> {
+        match request.demand {
+            Demand::Read => &mut self.reads,
+            _ if request.is_small_write() => &mut self.small,
+            Demand::Write { .. } => &mut self.large,
+        }
     }
 }
