@@ -122,7 +122,7 @@ def test_an_empty_cell_takes_no_mark_back_that_an_earlier_replace_has_kept(clust
     cluster.run("import", empty.name, "in.csv")
     mark_all(empty)
     empty.upload([{"id": "a", "text": "corrected"}], replace=True)
-    cluster.run("import", empty.name, "in.csv", "--replace")
+    cluster.run("import", empty.name, "in.csv", "--replace", "--override=text")
     assert marked(empty) == {"a"} and texts(empty) == {"a": "memo"}
 
 
@@ -174,7 +174,8 @@ class Model:
         outdated = {it for it in self.patched if any(old.get(it) == record.get(it) for old in self.upserts)}
         news = {name: value for name, value in record.items() if name not in outdated}
         undone = {name for name, value in news.items() if value != self.values.get(name)} & self.patched
-        if self.is_deleted and bring_back and undone and not replace:
+        former = {it.get("text") for it in self.upserts} - {None, self.values.get("text")}
+        if self.is_deleted and bring_back and (undone or record.get("text") in former) and not replace:
             verdict = "different"
         elif not self.is_there():
             verdict = "removed" if self.is_deleted and not bring_back else "inserted"
@@ -230,7 +231,7 @@ def test_no_mix_of_loads_and_deletes_lets_a_record_that_was_loaded_before_undo_a
                     draw.choice([[], ["deleted"]]),
                 )
                 marks = {name: model.values[name] for name in model.patched if record in loaded}
-                flags = {"replace": replace, "override": ["privileged", "custodian"] * replace}
+                flags = {"replace": replace, "override": ["privileged", "custodian", "text"] * replace}
                 verdict = upload(empty, {"id": id} | record, bring_back=bring_back, **flags)
                 assert verdict == model.load(record, replace, bring_back)
                 assert marks.items() <= model.values.items()

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 
 import pytest
@@ -133,6 +134,32 @@ def test_utf_8_under_an_older_label_is_read_or_marked(importer, label, footer): 
 def test_words_within_markup_are_found_or_marked(importer, term, kind, body):  # noqa: F811
     family = importer.read("in.eml", f"From: a@x.com\nContent-Type: {kind}\n\n{body}\n").values()
     assert found(importer, term) if term else any(it["text_missing"] for it in family)
+
+
+@pytest.mark.parametrize("has_plain_form", [False, True], ids=["alone", "as an alternative"])
+@pytest.mark.parametrize(
+    "markup, readings",
+    [
+        ("pri<ins>c</ins>e", ["price", "prie"]),
+        ("price<del>s</del>", ["price", "prices"]),
+        ("<del>cost</del><ins>price</ins>", ["price", "cost"]),
+        ("<s>cost</s><u>price</u>", ["price", "cost"]),
+        ("pri<i hidden>zz</i>ce", ["price"]),
+        ("price<sup>2</sup>", ["price", "price2", "price 2"]),
+        ("<del>low </del>pri<ins>c</ins>e", ["price", "low price", "low prie"]),
+    ],
+)
+def test_each_reading_of_a_word_keeps_its_neighbours(importer, markup, readings, has_plain_form):  # noqa: F811
+    filler = "The cost and the price are as they were. " * 40
+    html = f"<p>{filler}</p><p>We agreed on {markup} fixing in Zürich.</p><p>{filler}</p>"
+    parts = [f"Content-Type: text/plain\n\n{re.sub('</?p>', ' ', html)}"] * has_plain_form
+    parts = [re.sub("<.*?>", "", it) for it in parts] + [f"Content-Type: text/html; charset=utf-8\n\n{html}"]
+    body = "".join(f"--b\n{it}\n" for it in parts)
+    head = "From: a@x.com\nContent-Type: multipart/alternative; boundary=b\n\n"
+    [it] = importer.read("in.eml", f"{head}{body}--b--\n").values()
+    words = " ".join(it["text"].split())
+    assert [word for word in readings if f"We agreed on {word} fixing in Zürich" not in words] == []
+    assert words.count("as they were") < 200
 
 
 def test_a_purged_matters_id_is_refused_with_its_remedy(importer, cluster):  # noqa: F811

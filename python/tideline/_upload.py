@@ -207,6 +207,7 @@ class Upload:
         hint = ". `replace=True` writes records that differ, and keeps other attributes"
         if self._options["replace"]:
             hint = ". Those may undo a patch: leave them out, or `override` them with an unconfined key"
+            hint += ". An earlier `text` may undo a redaction, so it must be overridden too"
         if taken:
             hint = ". All scopes share the collection's ids, so name a record's scope, or give it its own id"
         return f"all records but {len(reasons)} are in: {shown}{hint if self._different else ''}"

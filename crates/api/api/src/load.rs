@@ -20,7 +20,7 @@ pub struct LoadRequest {
     /// Gives an existing document the record's own fields, and keeps all its others.
     pub replace: bool,
     /// With `replace`: the attributes in which a new value may undo a patch. A record that would undo one in any
-    /// other is skipped as `different`. With `mail`, `text` lets a record undo a later version.
+    /// other is skipped as `different`. `text` lets a record undo a later version, such as a redaction.
     #[serde(rename = "override", skip_serializing_if = "Vec::is_empty")]
     pub overrides: Vec<String>,
     /// With `replace`: a record may move its document to another scope, with all its other fields. Otherwise a record

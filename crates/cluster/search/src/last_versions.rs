@@ -91,6 +91,9 @@ pub(crate) async fn page(
         let mut version = view.last_version(id)?;
         if let (LastVersion::Kept(kept), Some(query)) = (&mut version, &past) {
             kept.past = view.past_of(&kept.upserted, query, &mut pace).await?;
+            if query.lists_superseded {
+                kept.past.superseded = Some(view.superseded_by(&kept.upserted, &mut pace).await?);
+            }
         }
         size += version.bytes();
         pace.spend(ID_EFFORT + version.bytes()).await;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Document, ErasedScope, Value};
+use crate::{Digest, Document, ErasedScope, Superseded, Value};
 
 /// Whether an id has changed since some snapshot, as far as a key with some access filter may be told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +66,9 @@ pub struct Past {
     /// `None` if that was not asked for, or the first has been purged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rewritten: Option<BTreeSet<String>>,
+    /// It is `None` if that was not asked for, or the shard is of release 0.9.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub superseded: Option<Superseded>,
 }
 
 impl Past {
@@ -84,7 +87,8 @@ impl Past {
     pub(crate) fn bytes(&self) -> usize {
         let upserted =
             self.upserted.iter().map(|(name, digests)| name.len() + digests.len() * size_of::<Digest>());
-        upserted.chain(self.rewritten.iter().flatten().map(String::len)).sum()
+        let superseded = self.superseded.iter().map(|it| it.contents.len() * size_of::<Digest>());
+        upserted.chain(superseded).chain(self.rewritten.iter().flatten().map(String::len)).sum()
     }
 }
 

@@ -54,6 +54,7 @@ mod shard_query;
 mod sort;
 mod statistics;
 mod steps;
+mod superseded;
 mod tally;
 mod validate;
 mod value;
@@ -88,8 +89,8 @@ pub use last_version::{EarlierVersion, KeptVersion, LastVersion, Past, Patches, 
 pub use late::{Dated, Lives, LivesQuery, Sent};
 pub use like::Like;
 pub use mail::{
-    Clue, Envelope, MailId, MailMessage, MailObjection, MailSummary, PurgedMail, PurgedMailQuery, Remainder,
-    is_message_id, names_custodian,
+    ADDITIONS, Clue, Envelope, MailId, MailMessage, MailObjection, MailSummary, PurgedMail, PurgedMailQuery,
+    Remainder, is_message_id, names_custodian,
 };
 pub use passage::{BestPassage, Passage};
 pub use past::PastQuery;
@@ -115,6 +116,7 @@ pub use shard_query::{Advisor, NoAdvice, ShardHits, ShardQuery};
 pub use sort::{Sort, SortKey};
 pub use statistics::{StatedStatistics, Statistics};
 pub use steps::{Pacer, Steps, run_steps};
+pub use superseded::Superseded;
 pub use tally::{Matching, Tally, TallyColumn, TallyQuery, TallySelection, TallySource};
 pub use value::Value;
 pub use version::{Version, VersionRange};

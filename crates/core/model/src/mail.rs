@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Date, DocId, Document, ErasedScope, Filter, Kin, Value};
 
+/// In a text of mail, this comes before all that release 0.9.0 didn't read. An [`Envelope`] counts only what is before it, so
+/// that it is the same whichever release has read the message. What a later one learns to read belongs after it too.
+pub const ADDITIONS: &str = "\n\n⁂\n";
 /// No line of a message may be longer. Every member of a family gets a copy of the thread's name, so it needs a bound.
 const MAX_ID_BYTES: usize = 998;
 /// An id without a host needs this many signs to be unique.
@@ -250,6 +253,7 @@ impl MailMessage {
 impl Envelope {
     /// `text` is that of an imported message, which begins with its headers. Unlike an attribute, those can't be left out.
     pub fn new(from: String, sent: Option<Date>, text: &str) -> Self {
+        let text = text.split_once(ADDITIONS).map_or(text, |it| it.0);
         let (headers, body) = text.split_once("\n\n").unwrap_or((text, ""));
         let length = |text: &str| text.chars().filter(|it| !it.is_whitespace()).count();
         let header = |name| headers.lines().find_map(|it| it.strip_prefix(name)).unwrap_or_default();

@@ -20,6 +20,9 @@ pub struct PastQuery {
     /// Whether [`Past::rewritten`] is wanted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub compares_first: bool,
+    /// Whether [`Past::superseded`] is wanted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lists_superseded: bool,
 }
 
 impl PastQuery {

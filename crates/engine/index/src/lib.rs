@@ -55,6 +55,7 @@ mod settings;
 mod shard;
 mod sightings;
 mod sorted;
+mod superseded;
 mod sweep;
 mod tally;
 mod text_cost;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use mail_parser::{Addr, Address, HeaderName, HeaderValue, Message, MimeHeaders};
 use serde_json::{Value, json};
-use tideline_model::{AttributeKind, Date, Digest, Envelope, MailId, MailMessage, is_message_id};
+use tideline_model::{ADDITIONS, AttributeKind, Date, Digest, Envelope, MailId, MailMessage, is_message_id};
 
 use super::cells::addresses::in_entry;
 use super::headers::ADDRESS_HEADERS;
@@ -125,6 +125,8 @@ struct Body {
     text: String,
     /// The words of the last part, for telling whether an alternative to it says anything else.
     last_words: String,
+    /// The [`ADDITIONS`] of all parts, which go to the end.
+    additions: Vec<String>,
     attachment_names: Vec<String>,
     is_text_missing: bool,
 }
@@ -334,14 +336,19 @@ impl Body {
     /// repeats the one before it, word for word.
     fn add(&mut self, text: &charset::Text, is_alternative: bool) {
         self.is_text_missing |= text.is_damaged;
-        let words =
-            text.text.split(|character: char| !character.is_alphanumeric()).filter(|it| !it.is_empty());
+        let (text, additions) = text.text.split_once(ADDITIONS).unwrap_or((&text.text, ""));
+        self.additions.extend((!additions.is_empty()).then(|| additions.to_owned()));
+        let words = text.split(|character: char| !character.is_alphanumeric()).filter(|it| !it.is_empty());
         let words = words.fold(" ".to_owned(), |all, word| all + word + " ");
         if !(is_alternative && self.last_words.contains(&words)) {
             self.text.push('\n');
-            self.text.push_str(&text.text);
+            self.text.push_str(text);
         }
         self.last_words = words;
+    }
+
+    fn whole_text(&self) -> String {
+        self.additions.iter().fold(self.text.clone(), |text, it| text + ADDITIONS + it)
     }
 
     /// Adds text that lies outside every part, such as a footer from a gateway.
@@ -355,9 +362,9 @@ impl Body {
 }
 
 fn message_record(message: &Message, body: &Body, zones: &Zones) -> Result<Record> {
-    let heading = heading(message, &body.attachment_names);
+    let (heading, text) = (heading(message, &body.attachment_names), body.whole_text());
     Ok(fields(json!({
-        "text": format!("{heading}{}", body.text),
+        "text": format!("{heading}{text}"),
         "from": sender(message),
         "to": addresses(message, HeaderName::To),
         "cc": addresses(message, HeaderName::Cc),
@@ -365,7 +372,7 @@ fn message_record(message: &Message, body: &Body, zones: &Zones) -> Result<Recor
         "subject": message.subject(),
         "sent": sent(message, zones)?,
         "message_id": threads::own_id(message),
-        BODY_DIGEST: digest_of_words(&body.text).filter(|_| !body.is_text_missing).map(spelt),
+        BODY_DIGEST: digest_of_words(&text).filter(|_| !body.is_text_missing).map(spelt),
         "media_type": "message/rfc822",
         "text_missing": body.is_text_missing || heading.contains(char::REPLACEMENT_CHARACTER),
     })))

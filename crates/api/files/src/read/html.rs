@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use html5ever::tendril::StrTendril;
 use html5ever::tokenizer::states::RawKind;
 use html5ever::tokenizer::{BufferQueue, Tag, TagKind, Token, TokenSink, TokenSinkResult, Tokenizer};
+use tideline_model::ADDITIONS;
 
 use super::charset::{self, Text};
 use super::redlines::Redlines;
@@ -32,21 +33,25 @@ pub fn text_of(bytes: &[u8], label: Option<&str>) -> Text {
     let own_label = own_charset(bytes);
     let html = charset::decode(bytes, label.or(own_label.as_deref()));
     let mut page = read(&html.text, Page::default());
-    let in_comment = |html: &String| {
+    let (mut asides, mut fields) = (page.descriptions, page.fields);
+    let mut readings = page.redlines.readings(&page.text);
+    for html in &page.comments {
         let comment = read(html, Page { hides_xml: true, ..Page::default() });
-        [comment.text].into_iter().chain(comment.descriptions).chain(comment.comments)
-    };
-    let asides = Vec::from_iter(page.descriptions.drain(..).chain(page.comments.iter().flat_map(in_comment)));
+        readings.extend(comment.redlines.readings(&comment.text));
+        fields.extend(comment.fields);
+        asides.extend([comment.text].into_iter().chain(comment.descriptions).chain(comment.comments));
+    }
     // Most of them only repeat the page, or each other.
     let mut known: HashSet<&str> =
-        if asides.is_empty() { HashSet::new() } else { words(&page.text).collect() };
-    let mut more = String::new();
-    for aside in &asides {
-        if words(aside).filter(|word| known.insert(word)).count() > 0 {
-            more.extend(["\n", aside.trim()]);
-        }
+        if asides.len() + fields.len() == 0 { HashSet::new() } else { words(&page.text).collect() };
+    let mut is_new = |aside| words(aside).filter(|word| known.insert(*word)).count() > 0;
+    let [asides, fields] =
+        [&asides, &fields].map(|all| Vec::from_iter(all.iter().map(|it| it.trim()).filter(|&it| is_new(it))));
+    page.text.extend(asides.into_iter().flat_map(|it| ["\n", it]));
+    let additions = Vec::from_iter(fields.into_iter().chain(readings.iter().map(|it| it.trim())));
+    if !additions.is_empty() {
+        page.text.extend([ADDITIONS, &additions.join("\n")]);
     }
-    page.text.push_str(&more);
     Text { text: page.text, is_damaged: html.is_damaged || page.has_lost_text || page.is_in_code }
 }
 
@@ -71,10 +76,7 @@ fn read(mut rest: &str, page: Page) -> Page {
     }
     tokenizer.sink.0.borrow_mut().is_at_end = true;
     tokenizer.end();
-    let mut page = tokenizer.sink.0.take();
-    let (text, readings) = page.redlines.part(page.text);
-    page.descriptions.extend(readings);
-    Page { text, ..page }
+    tokenizer.sink.0.take()
 }
 
 fn own_charset(bytes: &[u8]) -> Option<String> {
@@ -103,8 +105,10 @@ struct Page {
     separators: usize,
     /// Whether a comment or a tag that is not closed has swallowed some of it.
     has_lost_text: bool,
-    /// What `alt`, `title` and the fields of forms say, and the other readings of words that have been parted.
+    /// The values of `alt` and `title`.
     descriptions: Vec<String>,
+    /// What the fields of forms say.
+    fields: Vec<String>,
     /// The HTML within comments.
     comments: Vec<String>,
     /// In those, an `xml` element holds Outlook's settings.
@@ -176,11 +180,14 @@ impl Page {
         };
         let shows_value =
             name == "input" && !["hidden", "checkbox", "radio", "image"].into_iter().any(is_of_type);
-        let is_shown = |name: &str| {
-            ["alt", "title", "label", "placeholder"].contains(&name) || (shows_value && name == "value")
-        };
-        let descriptions = tag.attrs.iter().filter(|it| is_shown(&it.name.local));
-        self.descriptions.extend(descriptions.map(|it| it.value.to_string()));
+        for attribute in &tag.attrs {
+            match &*attribute.name.local {
+                "alt" | "title" => self.descriptions.push(attribute.value.to_string()),
+                "label" | "placeholder" => self.fields.push(attribute.value.to_string()),
+                "value" if shows_value => self.fields.push(attribute.value.to_string()),
+                _ => {}
+            }
+        }
         self.has_lost_text |= has_open_quote(tag);
         self.is_in_code = is_start && !tag.self_closing && ["script", "style"].contains(&name);
         match name {

@@ -1,13 +1,17 @@
-//! Parts the words of a page where struck, inserted, raised or hidden text touches other text.
+//! Gives the other readings of a page where struck, inserted, raised or hidden text touches other text.
 //!
-//! Such an edge may as well lie within a word, as in `<del>un</del>lawful`. So the word is also kept as it read before the
-//! change, and as it reads after it.
+//! Such an edge may lie between two words, or within one, as in `<del>un</del>lawful`. So the passage around it is repeated as it
+//! reads after the changes, as it read before them, and with its words parted at each edge. Phrases are then found in any of them.
+
+use std::ops::Range;
 
 use html5ever::LocalName;
 use html5ever::tokenizer::{Tag, TagKind};
 
 /// Elements within so many others that set text apart are not noticed.
 const MAX_OPEN: usize = 64;
+/// How much is repeated on either side of such a word. It is about 80 words of English.
+const CONTEXT_BYTES: usize = 500;
 const WITHOUT_END: &str = "area base br col embed hr img input link meta source wbr";
 
 const STRUCK: u8 = 1;
@@ -16,6 +20,9 @@ const RAISED: u8 = 4;
 const HIDDEN: u8 = 8;
 /// It counts as inserted where it touches struck text.
 const UNDERLINED: u8 = 16;
+
+/// A part of a word, and its look.
+type Piece = (String, u8);
 
 /// Where the look of a page's text changes.
 #[derive(Default)]
@@ -50,51 +57,89 @@ impl Redlines {
         }
     }
 
-    /// The text with its words parted, and the other readings of those words.
-    pub fn part(&self, text: String) -> (String, Vec<String>) {
-        if self.changes.is_empty() {
-            return (text, Vec::new());
+    /// The passages of the text that have such an edge within a word, in each of their other readings.
+    pub fn readings(&self, text: &str) -> Vec<String> {
+        let mut readings = Vec::new();
+        for passage in self.passages(text) {
+            let mut own = [const { String::new() }; 3];
+            self.for_each_word(text, passage.clone(), |_, pieces| {
+                for (at, (piece, look)) in pieces.iter().enumerate() {
+                    let is_shown = |change: u8| look & (change | HIDDEN | RAISED) == 0 || piece == "\n";
+                    own[0].extend(is_shown(STRUCK).then_some(piece.as_str()));
+                    own[1].extend(is_shown(INSERTED).then_some(piece.as_str()));
+                    own[2].extend([if at > 0 { " " } else { "" }, piece]);
+                }
+            });
+            let is_new = |at: &usize| own[*at] != text[passage.clone()] && !own[..*at].contains(&own[*at]);
+            readings.extend((0..own.len()).filter(is_new).map(|at| own[at].clone()));
         }
-        let (mut parted, mut readings) = (String::with_capacity(text.len()), Vec::new());
-        let (mut changes, mut look) = (self.changes.iter().peekable(), 0);
-        let mut word = Vec::<(String, u8)>::new();
-        for (place, character) in text.char_indices() {
+        readings
+    }
+
+    /// They neither overlap nor end within a word.
+    fn passages(&self, text: &str) -> Vec<Range<usize>> {
+        let mut passages = Vec::<Range<usize>>::new();
+        let all = 0..if self.changes.is_empty() { 0 } else { text.len() };
+        self.for_each_word(text, all, |word, pieces| {
+            if pieces.len() < 2 {
+                return;
+            }
+            let first = text.floor_char_boundary(word.start.saturating_sub(CONTEXT_BYTES));
+            let last = text.floor_char_boundary(word.end + CONTEXT_BYTES);
+            let (before, after) = (&text[first..word.start], &text[word.end..last]);
+            let before = if first > 0 { before.trim_start_matches(char::is_alphanumeric) } else { before };
+            let after = if last < text.len() { after.trim_end_matches(char::is_alphanumeric) } else { after };
+            let (start, end) = (word.start - before.len(), word.end + after.len());
+            match passages.last_mut() {
+                Some(previous) if previous.end >= start => previous.end = end,
+                _ => passages.push(start..end),
+            }
+        });
+        passages
+    }
+
+    /// Each word comes in pieces of different looks. Any other character counts as a word by itself.
+    fn for_each_word(&self, text: &str, within: Range<usize>, mut visit: impl FnMut(Range<usize>, &[Piece])) {
+        let passed = self.changes.partition_point(|change| change.0 <= within.start);
+        let (mut changes, mut look) = (self.changes[passed.saturating_sub(1)..].iter().peekable(), 0);
+        let (mut word, mut start) = (Vec::<Piece>::new(), within.start);
+        let mut characters = text[within.clone()].char_indices().peekable();
+        while let Some((offset, character)) = characters.next() {
+            let place = within.start + offset;
             while let Some(change) = changes.next_if(|change| change.0 <= place) {
                 look = change.1;
             }
             match word.last_mut() {
-                _ if !character.is_alphanumeric() => {
-                    add_word(std::mem::take(&mut word), &mut parted, &mut readings);
-                    parted.push(character);
-                }
                 Some((piece, own)) if *own == look => piece.push(character),
                 _ => word.push((character.into(), look)),
             }
+            if !character.is_alphanumeric() || characters.peek().is_none_or(|it| !it.1.is_alphanumeric()) {
+                let end = place + character.len_utf8();
+                visit(start..end, &settled(std::mem::take(&mut word)));
+                start = end;
+            }
         }
-        add_word(word, &mut parted, &mut readings);
-        (parted, readings)
     }
 }
 
-fn add_word(mut pieces: Vec<(String, u8)>, parted: &mut String, readings: &mut Vec<String>) {
+/// Joins the pieces of a word between which only an underline changes, or the ending of an ordinal begins.
+fn settled(pieces: Vec<Piece>) -> Vec<Piece> {
     let has_struck = pieces.iter().any(|it| it.1 & STRUCK != 0);
-    for (_, look) in &mut pieces {
-        let is_inserted = has_struck && *look & (UNDERLINED | STRUCK) == UNDERLINED;
-        *look = *look & !UNDERLINED | if is_inserted { INSERTED } else { 0 };
-    }
-    let mut is_parted = false;
-    for (at, (piece, look)) in pieces.iter().enumerate() {
-        if let Some((before, other)) = at.checked_sub(1).map(|at| &pieces[at]).filter(|it| it.1 != *look) {
-            let is_ordinal = *look == other | RAISED
+    let mut joined = Vec::<Piece>::new();
+    for (piece, look) in pieces {
+        let is_inserted = has_struck && look & (UNDERLINED | STRUCK) == UNDERLINED;
+        let look = look & !UNDERLINED | if is_inserted { INSERTED } else { 0 };
+        let is_ordinal = |(before, other): &Piece| {
+            look == other | RAISED
                 && before.ends_with(|it: char| it.is_ascii_digit())
-                && piece.chars().all(char::is_alphabetic);
-            parted.extend((!is_ordinal).then_some(' '));
-            is_parted |= !is_ordinal;
+                && piece.chars().all(char::is_alphabetic)
+        };
+        match joined.last_mut() {
+            Some(last) if last.1 == look || is_ordinal(last) => last.0.push_str(&piece),
+            _ => joined.push((piece, look)),
         }
-        parted.push_str(piece);
     }
-    let without = |looks: u8| pieces.iter().filter(|it| it.1 & looks == 0).map(|it| it.0.as_str()).collect();
-    readings.extend([STRUCK | HIDDEN, INSERTED | HIDDEN].into_iter().filter(|_| is_parted).map(without));
+    joined
 }
 
 fn look_of(tag: &Tag) -> u8 {
@@ -140,21 +185,27 @@ mod tests {
     #[test]
     fn each_reading_of_a_word_is_kept() {
         let cases = [
-            ("in <del>thirty</del><ins>sixty</ins> days", "in thirty sixty days"),
-            ("<s>shared</s><u>exclusive</u>", "shared exclusive"),
-            ("<strike>un</strike>lawful", "un lawful unlawful"),
-            ("pay<del>ment</del><ins>able</ins>", "pay ment able payable payment"),
-            ("<ins>a</ins><ins>b</ins><del><b>c</b></del>", "ab c"),
+            (
+                "in <del>thirty</del><ins>sixty</ins> days",
+                "in thirtysixty days ⁂ in sixty days in thirty days in thirty sixty days",
+            ),
+            ("<s>shared</s><u>exclusive</u>", "sharedexclusive ⁂ exclusive shared shared exclusive"),
+            ("<strike>un</strike>lawful", "unlawful ⁂ lawful un lawful"),
+            ("pay<del>ment</del><ins>able</ins>", "paymentable ⁂ payable payment pay ment able"),
+            ("<ins>a</ins><ins>b</ins><del><b>c</b></del>", "abc ⁂ ab c ab c"),
             (
                 "<span style='text-decoration: line-through'><span>old</span>er</span>new",
-                "older new oldernew",
+                "oldernew ⁂ new older new",
             ),
-            ("kickback<sup>2</sup> paid", "kickback 2 paid kickback2"),
-            ("fee<span style='VERTICAL-ALIGN:super'>1</span>", "fee 1 fee1"),
-            ("bri<span style='display:none !important'>zz</span>be", "bri zz be bribe"),
-            ("bri<i hidden>zz</i>be <img hidden>a<b style='font-size:0px'>b</b>", "bri zz be a b bribe"),
+            ("kickback<sup>2</sup> paid", "kickback2 paid ⁂ kickback paid kickback 2 paid"),
+            ("fee<span style='VERTICAL-ALIGN:super'>1</span>", "fee1 ⁂ fee fee 1"),
+            ("bri<span style='display:none !important'>zz</span>be", "brizzbe ⁂ bribe bri zz be"),
+            (
+                "bri<i hidden>zz</i>be <img hidden>a<b style='font-size:0px'>b</b>",
+                "brizzbe ab ⁂ bribe a bri zz be a b",
+            ),
             ("March 1<sup>st</sup>, CO<sub>2</sub>, <u>w</u>ord", "March 1st, CO2, word"),
-            ("<pre>a   <del></del><s></pre>é</s>é", "a é é éé"),
+            ("<pre>a   <del></del><s></pre>é</s>é", "a éé ⁂ a é a é é"),
         ];
         for (html, expected) in cases {
             let text = text_of(html.as_bytes(), Some("utf-8")).text;

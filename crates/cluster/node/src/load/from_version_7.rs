@@ -1,10 +1,12 @@
 //! Keeps purged mail out while nodes of release 0.9.0 are in the cluster. Those can only list all purged ids, and
 //! describe each one's last version.
 
+use std::collections::BTreeSet;
+
 use tideline_model::{Clue, ErasedScope, LastVersion, MailId, PurgedMail, Remainder, Result, Snapshot};
 use tideline_state::{ClusterState, Collection};
 
-use super::LoadOutcome;
+use super::{LoadOutcome, Loader};
 use crate::Node;
 
 const IDS_A_LOOK_UP: usize = 1000;
@@ -36,6 +38,22 @@ pub(super) async fn purged_mail(
         }
     }
     Ok(found)
+}
+
+/// The `places` of the records whose ids have ever been purged, in any scope.
+pub(super) async fn purged_among(
+    loader: &Loader<'_>,
+    cluster_state: &ClusterState,
+    mut places: Vec<usize>,
+) -> Result<Vec<usize>> {
+    let collection = cluster_state.collection_by_id(loader.collection.id)?;
+    if places.is_empty() || collection.last_purge().0 == 0 {
+        return Ok(Vec::new());
+    }
+    let purged =
+        BTreeSet::from_iter(loader.node.replication.history.purged_after(collection, Snapshot(0)).await?);
+    places.retain(|&place| purged.contains(&loader.load.records[place].document.id));
+    Ok(places)
 }
 
 /// An outcome as any node can read it from the log.

@@ -14,18 +14,15 @@ use super::holders::{Families, MOST_HOLDERS};
 use super::purged_mail::{Purges, Suspect};
 use super::{Load, LoadOutcome, LoadPlan, Loader, TEXT};
 
-/// The attributes that hold a part of what a message says.
-const CONTENT: [&str; 6] = ["subject", "from", "to", "cc", "bcc", "file_name"];
 const SOURCE: &str = "source";
 
 impl Loader<'_> {
-    /// Takes the copies of purged mail out of what the plan inserts, and the purged ids out of the `refilled`. The rest
-    /// may be committed only if the collection has no further purge by then.
+    /// Takes the copies of purged mail out of what the plan inserts. The rest may
+    /// be committed only if the collection has no further purge by then.
     pub(super) async fn keep_out_purged_mail(
         &self,
         cluster_state: &ClusterState,
         plan: &mut LoadPlan,
-        refilled: &[usize],
         access_filter: Option<&ValidatedAccessFilter<'_>>,
     ) -> Result<()> {
         let (load, schema) = (&self.load, self.schema());
@@ -40,25 +37,18 @@ impl Loader<'_> {
         };
         let is_new = |place: usize| plan.verdicts[place].1 == Ok(LoadOutcome::Inserted);
         let new = Vec::from_iter(plan.documents.iter().filter(|&(&place, it)| is_new(place) && is_mail(it)));
-        let refilled = refilled.iter().map(|&place| (place, &load.records[place].document));
-        let refilled = Vec::from_iter(refilled.filter(|it| is_mail(it.1)));
         let last_purge = Some(collection.last_purge()).filter(|_| !new.is_empty());
         let mut verdicts = Vec::new();
-        if collection.last_purge().0 > 0 && new.len() + refilled.len() > 0 {
+        if collection.last_purge().0 > 0 && !new.is_empty() {
             let by_id =
                 BTreeMap::from_iter(load.records.iter().map(|it| (it.document.id.as_str(), &it.document)));
             let undescribed = Vec::from_iter(new.iter().map(|it| it.1).filter(|_| load.mail.is_none()));
             let families = Box::pin(self.families_of(&undescribed, cluster_state, access_filter)).await?;
             let suspects = Vec::from_iter(new.iter().map(|it| load.suspect(it.1, schema, &by_id, &families)));
-            let rewritten = Vec::from_iter(refilled.iter().map(|it| it.1));
-            let purges = Purges::of(self.node, cluster_state, collection, &suspects, &rewritten).await?;
+            let purges = Purges::of(self.node, cluster_state, collection, &suspects).await?;
             for (&(&place, _), suspect) in new.iter().zip(&suspects) {
                 tokio::task::coop::consume_budget().await;
                 verdicts.extend(self.objection(&purges, suspect, access_filter).map(|it| (place, it)));
-            }
-            // A copy that is stored already may be written over, as by its redaction.
-            for (place, Document { id, .. }) in refilled.into_iter().filter(|it| purges.has(&it.1.id)) {
-                verdicts.push((place, Ok(LoadOutcome::PurgedMail(MailObjection::Copy, Some(id.clone())))));
             }
         }
         plan.last_purge = last_purge;
@@ -159,10 +149,6 @@ impl Load {
     }
 }
 
-pub(super) fn is_content(field: &str) -> bool {
-    field == TEXT || field.strip_prefix("attributes.").is_some_and(|it| CONTENT.contains(&it))
-}
-
 fn keyword<'a>(document: &'a Document, name: &str) -> Option<&'a String> {
     if let Value::Keyword(word) = document.attributes.get(name)? { Some(word) } else { None }
 }
@@ -177,7 +163,7 @@ fn file_of(document: &Document) -> Option<&str> {
 
 /// The one scope whose purges count for a record, if there is one. Each matter has its own copy of a message, but
 /// a purge counts for all custodians and files.
-fn counting_scope<'a>(schema: &Schema, document: &'a Document) -> Option<&'a Value> {
+pub(super) fn counting_scope<'a>(schema: &Schema, document: &'a Document) -> Option<&'a Value> {
     let parts_copies = |name: &&str| names_custodian(name) || [SOURCE, "family"].contains(name);
     document.attributes.get(schema.cluster_by.as_deref().filter(|name| !parts_copies(name))?)
 }

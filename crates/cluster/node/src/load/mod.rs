@@ -9,6 +9,9 @@
 //! value with which any version of the document was upserted is *outdated*: it is neither compared nor written.
 //! Nothing tells that from an overlay which is meant to restore the value, so a load that replaces names such fields.
 //!
+//! A text that an earlier version had may undo a redaction, or take a wrong one back. Only the caller knows which, so such a
+//! record is left out as different unless the load overrides the text. An id that was purged takes no other content unasked.
+//!
 //! An id belongs to the scope of its last version, even one that was removed. A record of another scope is most likely
 //! another document under the same id, so it is left out as different unless the load is told to move documents.
 //! A record that names no scope may be such a one too, so it changes no document that has a scope.
@@ -30,8 +33,8 @@ use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tideline_model::{
     Change, Digest, DocId, Document, ErasedScope, Error, ErrorCode, Held, KeptVersion, LastVersion,
-    MailMessage, MailObjection, Pacer, PastQuery, Result, Schema, Snapshot, ValidatedAccessFilter, Value,
-    Version, Write,
+    MailMessage, MailObjection, Pacer, PastQuery, Result, Schema, Snapshot, Superseded,
+    ValidatedAccessFilter, Value, Version, Write,
 };
 use tideline_replication::{IdempotencyKey, ReservedIds};
 use tideline_runtime::{Charge, Purpose};
@@ -92,11 +95,13 @@ struct Comparison {
     differences: Vec<String>,
     /// The attributes that a patch has decided, and for which the record has the value of some upsert.
     outdated: BTreeSet<String>,
-    /// The fields in which it would undo a patch, and may not: either the load doesn't override them, or the record may be
+    /// The fields in which it would undo a patch or a later version's content, and may not: either the load doesn't override them, or the record may be
     /// outdated by a version that is hidden from the key.
     doubtful: Vec<String>,
     /// Whether the record is mail, and a later version has another text.
     keeps_text: bool,
+    /// Whether the id has been purged in a scope that counts for the record, unless the shard can't tell.
+    follows_purge: Option<bool>,
 }
 
 /// What a plan does with one record.
@@ -106,7 +111,7 @@ struct Judgement {
     document: Option<Document>,
     /// The outdated fields in which the document still differs from the record after a load that replaces.
     overruled: Vec<String>,
-    /// Whether it replaces what a message says, and not only how it is filed or coded.
+    /// Whether it replaces what a document says, and its shard couldn't tell whether that id was ever purged.
     refills: bool,
 }
 
@@ -196,6 +201,11 @@ impl Record {
 }
 
 impl LoadOutcome {
+    /// For a record that would be written over what stands in for a purged document, such as a slip sheet.
+    fn refill_of(id: &DocId) -> Self {
+        Self::PurgedMail(MailObjection::Copy, Some(id.clone()))
+    }
+
     fn is_written(&self) -> bool {
         matches!(self, Self::Inserted | Self::Replaced)
     }
@@ -217,7 +227,7 @@ impl Load {
     /// Also returns the places of the records, in the order of their ids.
     fn validated(mut self, schema: &Schema) -> Result<(Self, Vec<usize>)> {
         for (field, names) in [("columns", &self.columns), ("override", &self.overrides)] {
-            let is_text = |name: &String| name == TEXT && field == "override" && self.mail.is_some();
+            let is_text = |name: &String| name == TEXT && field == "override";
             if let Some(name) = names.iter().find(|&it| !schema.attributes.contains_key(it) && !is_text(it)) {
                 return Err(Error::invalid(format!("{field}: the collection has no attribute {name:?}")));
             }
@@ -611,6 +621,7 @@ impl<'a> Loader<'a> {
         let past = PastQuery {
             access_filter: self.target.access_filter.map(|it| (it.clone(), schema.clone())),
             compares_first: self.load.mail.is_some(),
+            lists_superseded: self.load.replaces || self.load.brings_back_deleted,
         };
         let mut pages = self.node.searcher.last_versions(cluster_state, name, &ids)?.with_past(past);
         let (pace, mut refilled) = (&mut pacer(self.node), Vec::new());
@@ -627,7 +638,10 @@ impl<'a> Loader<'a> {
                 plan.memory.push(self.node.env.memory.reserve(bytes as u64, Purpose::Growth)?);
             }
         }
-        self.keep_out_purged_mail(cluster_state, &mut plan, &refilled, access_filter.as_ref()).await?;
+        for place in from_version_7::purged_among(self, cluster_state, refilled).await? {
+            plan.withdraw(place, Ok(LoadOutcome::refill_of(&ids[place])));
+        }
+        self.keep_out_purged_mail(cluster_state, &mut plan, access_filter.as_ref()).await?;
         Ok(plan)
     }
 
@@ -682,14 +696,14 @@ impl<'a> Loader<'a> {
         pace: &mut Pacer,
     ) -> Result<Judgement> {
         let (load, is_deleted) = (&self.load, version.is_deleted);
-        let Comparison { stored, differences, outdated, doubtful, keeps_text } =
+        let Comparison { stored, differences, outdated, doubtful, keeps_text, follows_purge } =
             self.compare(record, version, access_filter, pace).await?;
         let record = &*match keeps_text {
             true => Cow::Owned(Record { has_text: false, ..record.clone() }),
             false => Cow::Borrowed(record),
         };
         let (is_same, has_other_content) =
-            (differences.is_empty(), differences.iter().any(|it| mail::is_content(it)));
+            (differences.is_empty(), differences.iter().any(|it| Superseded::is_content(it)));
         let differs = |name: &&String| record.document.attributes.get(*name) != stored.attributes.get(*name);
         let overruled = outdated.iter().filter(|name| load.replaces && differs(name));
         let mut overruled = Vec::from_iter(overruled.map(|name| format!("attributes.{name}")));
@@ -697,10 +711,12 @@ impl<'a> Loader<'a> {
         let scope = self.schema().scoped_by().and_then(|(name, _)| stored.attributes.get(name));
         let would_change = !is_same && (!is_deleted || load.brings_back_deleted);
         let foreign = load.foreign_field(record, scope, would_change, self.schema());
+        let refills = has_other_content && !load.brings_back_purged;
         let verdict = match is_deleted {
             false if !is_same && !load.replaces => LoadOutcome::Different(differences),
             _ if foreign.is_some() => LoadOutcome::Different(foreign.unwrap_or_default()),
             true if !load.brings_back_deleted => LoadOutcome::Deleted,
+            _ if refills && follows_purge == Some(true) => LoadOutcome::refill_of(&stored.id),
             _ if !doubtful.is_empty() => LoadOutcome::Different(doubtful),
             true => LoadOutcome::Inserted,
             false if !is_same || load.renews(&stored) => LoadOutcome::Replaced,
@@ -711,7 +727,7 @@ impl<'a> Loader<'a> {
         let is_written = verdict.is_written();
         overruled.retain(|_| is_written || verdict == LoadOutcome::Overruled);
         let document = is_written.then(|| load.merged(record, stored, &outdated, self.schema()));
-        let refills = has_other_content && verdict == LoadOutcome::Replaced;
+        let refills = refills && is_written && follows_purge.is_none();
         Ok(Judgement { verdict, document, overruled, refills })
     }
 
@@ -758,8 +774,33 @@ impl<'a> Loader<'a> {
         let may_undo = |name| load.overrides.contains(name) && shows_all;
         let doubtful =
             new.iter().filter(|&name| !may_undo(name) && given.get(name) != stored.attributes.get(name));
-        let doubtful = doubtful.map(|name| format!("attributes.{name}")).collect();
-        Ok(Comparison { stored, differences, outdated, doubtful, keeps_text: later.contains(TEXT) })
+        let mut doubtful = Vec::from_iter(doubtful.map(|name| format!("attributes.{name}")));
+        let superseded = version.past.superseded;
+        let may_return = |field: &&String| {
+            Superseded::is_content(field)
+                && !load.overrides.contains(field.trim_start_matches("attributes."))
+                && !doubtful.contains(field)
+                && superseded.as_ref().is_some_and(|it| !shows_all || it.has(&record.document, field))
+        };
+        // Mail has its own rule for those, by which it keeps them.
+        let returning = differences.iter().filter(|_| load.mail.is_none()).filter(may_return);
+        let returning = Vec::from_iter(returning.cloned());
+        doubtful.splice(..0, returning);
+        let scoped = if self.schema().cluster_by.iter().any(|it| load.owns(record, it)) {
+            &record.document
+        } else {
+            &stored
+        };
+        let follows_purge =
+            superseded.map(|it| it.may_be_purged(mail::counting_scope(self.schema(), scoped)));
+        Ok(Comparison {
+            stored,
+            differences,
+            outdated,
+            doubtful,
+            keeps_text: later.contains(TEXT),
+            follows_purge,
+        })
     }
 
     /// Takes the documents out of the plan, and writes them unless one has changed since.

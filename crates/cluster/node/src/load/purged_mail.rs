@@ -57,13 +57,11 @@ impl Suspect<'_> {
 }
 
 impl Purges {
-    /// `rewritten` are records whose own ids may have been purged.
     pub async fn of(
         node: &Node,
         cluster_state: &ClusterState,
         collection: &Collection,
         suspects: &[Suspect<'_>],
-        rewritten: &[&Document],
     ) -> Result<Self> {
         let purges = Self::default();
         if cluster_state.version() < Version::V8 {
@@ -76,7 +74,7 @@ impl Purges {
                 purges.with(node, node.replication.history.purged_mail(collection, query).await?).await,
             )
         };
-        let first = first_query(suspects, rewritten);
+        let first = first_query(suspects);
         let scopes = first.scopes.clone();
         let mut purges = ask(purges, first).await?;
         let holders = Vec::from_iter(suspects.iter().flat_map(Suspect::holders));
@@ -145,7 +143,7 @@ impl Purges {
         (!kin.is_empty()).then(|| PurgedMailQuery { kin, stored: Some(stored), ..PurgedMailQuery::default() })
     }
 
-    pub fn has(&self, id: &DocId) -> bool {
+    fn has(&self, id: &DocId) -> bool {
         self.ids.contains_key(id)
     }
 
@@ -218,21 +216,14 @@ impl Purges {
     }
 }
 
-fn first_query(suspects: &[Suspect], rewritten: &[&Document]) -> PurgedMailQuery {
+fn first_query(suspects: &[Suspect]) -> PurgedMailQuery {
     let messages = || suspects.iter().flat_map(|it| &it.messages).map(|it| &*it.0);
-    let own = suspects.iter().map(|it| it.document).chain(rewritten.iter().copied());
-    let ids = own.map(|it| &it.id).chain(messages().flat_map(|it| &it.copies));
-    let named =
-        rewritten.iter().filter(|it| beginning(&it.id).is_none()).flat_map(|it| MailMessage::of(it).sought());
+    let ids = suspects.iter().map(|it| &it.document.id).chain(messages().flat_map(|it| &it.copies));
     PurgedMailQuery {
         beginnings: ids.filter_map(beginning).collect(),
-        kin: messages().flat_map(MailMessage::sought).chain(named).collect(),
+        kin: messages().flat_map(MailMessage::sought).collect(),
         stored: None,
-        scopes: suspects
-            .iter()
-            .map(|it| it.scope.cloned())
-            .collect::<Option<_>>()
-            .filter(|_| rewritten.is_empty()),
+        scopes: suspects.iter().map(|it| it.scope.cloned()).collect::<Option<_>>(),
     }
 }
 

@@ -116,7 +116,7 @@ fn check(world: &mut World, view: &View) -> Vec<Standing> {
             view,
             id,
             fate(id).0,
-            &PastQuery { access_filter: access_filter.clone(), compares_first: false },
+            &PastQuery { access_filter: access_filter.clone(), ..PastQuery::default() },
         )
     });
     let mut checked = Vec::new();

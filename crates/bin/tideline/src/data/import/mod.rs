@@ -88,7 +88,7 @@ pub struct Arguments {
     // Gains: an overlay of coding can be loaded; there is nothing to measure. Off because a vendor's cell would undo a
     // reviewer's mark. Give it if the column is newer than the marks. See journal/loads.md.
     /// With --replace: attributes in which a new value may undo a reviewer's patch, with commas between them.
-    /// For mail, `text` lets it undo a later version, such as a redaction
+    /// `text` lets it undo a later version, such as a redaction
     #[arg(long = "override", requires = "replace", value_delimiter = ',', value_name = "ATTRIBUTES")]
     overrides: Vec<String>,
     // Gains: documents that were loaded into the wrong matter can be corrected; there is nothing to measure. Off because

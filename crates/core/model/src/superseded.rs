@@ -1,0 +1,66 @@
+//! What an id has said before its last version, so that a load can't undo a redaction or a clawback unasked.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Document, ErasedScope, Value};
+
+/// The attributes that hold a part of what a document says, as its text does.
+const CONTENT: [&str; 6] = ["subject", "from", "to", "cc", "bcc", "file_name"];
+
+/// Sums up the versions of an id before its last one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Superseded {
+    /// The digests of what they said, and the last one doesn't.
+    pub contents: BTreeSet<Digest>,
+    /// The scopes of those that have been purged.
+    pub purged_from: Vec<ErasedScope>,
+    /// The scopes of the versions since then, the last one's included.
+    pub refilled_in: Vec<ErasedScope>,
+}
+
+impl Superseded {
+    /// Whether this field, as a load's answer names it, holds what a document says, and not how it is filed or coded.
+    pub fn is_content(field: &str) -> bool {
+        field == "text" || field.strip_prefix("attributes.").is_some_and(|it| CONTENT.contains(&it))
+    }
+
+    pub fn contents_of(document: &Document) -> impl Iterator<Item = Digest> {
+        CONTENT.into_iter().chain(["text"]).flat_map(|name| digests(document, name))
+    }
+
+    /// Whether an earlier version has said what the record does in this field.
+    pub fn has(&self, record: &Document, field: &str) -> bool {
+        let name = field.trim_start_matches("attributes.");
+        !self.contents.is_empty() && digests(record, name).iter().any(|it| self.contents.contains(it))
+    }
+
+    /// Whether a record of this scope may be the purged document. It isn't if another scope has taken its id over.
+    pub fn may_be_purged(&self, scope: Option<&Value>) -> bool {
+        let Some(scope) = scope else { return !self.purged_from.is_empty() };
+        let counting = [ErasedScope::Unknown, ErasedScope::Known(Some(scope.clone()))];
+        self.purged_from.iter().any(|it| counting.contains(it) || self.refilled_in.contains(it))
+    }
+}
+
+/// A field that is blank brings nothing back, and has none.
+fn digests(document: &Document, name: &str) -> Vec<Digest> {
+    let of = |kind: &str, bytes: &[u8]| Digest::of_fields([name.as_bytes(), kind.as_bytes(), bytes]);
+    let text = match document.attributes.get(name) {
+        _ if name == "text" => &document.text,
+        Some(Value::Text(text) | Value::Keyword(text)) => text,
+        other => return Vec::from_iter(other.map(|it| of("value", &it.tagged()))),
+    };
+    match text.trim() {
+        "" => Vec::new(),
+        _ => vec![of("text", text.as_bytes()), of("gist", gist(text).as_bytes())],
+    }
+}
+
+/// What stays of a text if it is read with another encoding or other line breaks, or has been through a spreadsheet.
+fn gist(text: &str) -> String {
+    let letters = || text.chars().filter(|it| it.is_alphanumeric());
+    let ascii = String::from_iter(letters().filter(char::is_ascii));
+    if 2 * ascii.len() > letters().count() { ascii } else { letters().collect() }
+}
