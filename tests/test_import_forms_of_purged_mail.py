@@ -5,7 +5,6 @@ import itertools
 import pytest
 
 import tideline
-from known_issues import KNOWN_ISSUE, promise
 from support import eventually
 from test_import_changed_mailboxes import ASIDE
 from test_import_keeps_tags import texts
@@ -146,11 +145,12 @@ def test_an_upload_judges_families_across_its_batches_and_names_what_it_keeps_ou
     assert numbers(cases, "annex") == [1, 2, 3] and annex["id"] in caplog.text
 
 
-@KNOWN_ISSUE
-def test_an_imported_export_brings_nothing_purged_back_in_a_saved_message(cluster):
-    cases, _ = purge_and_export(cluster, "annex", [form(0, "saved", 1, 1, 1)])
+@pytest.mark.parametrize("has_id", [0, 1], ids=["without a Message-ID", "with one"])
+@pytest.mark.parametrize("purged", ["advice", "annex"])
+def test_an_imported_export_brings_nothing_purged_back_in_a_saved_message(cluster, purged, has_id):
+    cases, _ = purge_and_export(cluster, purged, [form(0, "saved", has_id, 1, 1), form(1, "saved", 1, 1, 1)])
     cluster.run("import", cases.name, "out.jsonl", "--create", ASIDE)
-    promise(numbers(cases, "annex") == [])
+    assert numbers(cases, purged) == [1]
 
 
 def test_a_purged_draft_keeps_no_other_draft_of_its_sender_and_length_out_unnamed(cluster):

@@ -1,4 +1,4 @@
-"""No load that replaces brings back what a purge or a later version has taken out of a document, unless it is told to."""
+"""No load brings back unasked what a purge or a later version has taken out of a document."""
 
 import pytest
 

@@ -1,18 +1,17 @@
 """Sends the batches of one upload, and accounts for every record. The node decides which are written."""
 
 import logging
-import re
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from itertools import groupby
 from typing import Any
 
+from ._documents import batches as in_batches
+from ._families import Body, Families, exported_family, rank
 from ._io import Io, Task
 from .errors import Conflict, NotAllUploaded
 from .results import Uploaded
-
-Body = dict[str, Any]
 
 #: The lists of a load's answer that hold only ids.
 PLAIN_OUTCOMES = ("inserted", "replaced", "unchanged", "deleted", "purged")
@@ -20,16 +19,8 @@ MOST_NAMED = 10
 IDS_PER_LOAD = 1000
 #: While the nodes work on these, the next batch is encoded.
 MOST_BATCHES_IN_FLIGHT = 4
-#: The id of an imported message, with which those of its attachments begin.
-MESSAGE = re.compile("M-[0-9a-f]{24,}")
 
 log = logging.getLogger("tideline")
-
-
-def _family_of(id: str) -> str:
-    """The node judges an attachment by the earlier members of its family. Any other id stands for itself."""
-    message = MESSAGE.match(str(id))
-    return message[0] if message else id
 
 
 class Upload:
@@ -42,8 +33,9 @@ class Upload:
         options: Mapping[str, Any],
         snapshot: int,
         scope: str | None,
+        families: Families,
     ) -> None:
-        self._io, self._scope = io, scope
+        self._io, self._scope, self._families = io, scope, families
         self._change, self._options = change, options
         # Batches may be sent by several threads. They have no id in common, and each step below is atomic.
         self._snapshots = {snapshot}
@@ -54,6 +46,10 @@ class Upload:
         self._unembedded: dict[str, str] = {}
         #: Why each id counts as mail that was purged under another.
         self._purged_copies: dict[str, str] = {}
+        #: The ids and the families of a load file's records that were kept out by their Message-IDs.
+        self._purged_families: set[str] = set()
+        #: The exported attachments that came before another member of their families.
+        self._early: dict[str, Body] = {}
         self._blank: set[str] = set()
         #: The ids that came again without a vector.
         self._repeated: set[str] = set()
@@ -68,7 +64,7 @@ class Upload:
 
         try:
             for number, batch in enumerate(batches):
-                ids = {_family_of(body["id"]) for body in batch}
+                ids = {tie for body in batch for tie in self._families.ties(body)}
                 while len(in_flight) == MOST_BATCHES_IN_FLIGHT or any(ids & sent for sent, _ in in_flight):
                     await finish_oldest()
                 # A model is slower than all else, so more batches would only queue for it.
@@ -87,6 +83,9 @@ class Upload:
         finally:
             for _, task in in_flight:
                 task.cancel()
+        early = sorted(self._early.values(), key=rank)
+        for batch in in_batches(early, IDS_PER_LOAD):
+            await self._send(batch)
         if self._options["embed"]:
             await self._embed_repeated()
 
@@ -99,9 +98,10 @@ class Upload:
             self._overruled.pop(body["id"], None)
             self._unembedded.pop(body["id"], None)
             self._purged_copies.pop(body["id"], None)
+            self._early.pop(body["id"], None)
             (self._blank.discard if str(body.get("text", "")).strip() else self._blank.add)(body["id"])
         rewritten = await self._rewrite_own(batch)
-        rest = [body for body in batch if body["id"] not in rewritten]
+        rest = [body for body in batch if body["id"] not in rewritten and not self._follows_purged(body)]
         while rest:
             answer = await self._change("load", {"documents": rest, **self._options})
             overruled = {it["id"]: it["fields"] for it in answer["overruled"]}
@@ -112,11 +112,26 @@ class Upload:
             self._different |= {it["id"]: it["fields"] for it in answer["different"]}
             self._unembedded |= {it["id"]: it["reason"] for it in answer["unembedded"]}
             self._purged_copies |= {it["id"]: it["reason"] for it in answer.get("purged_copies", ())}
+            for body in rest:
+                reason = self._purged_copies.get(body["id"])
+                if reason == "changed":
+                    self._early[body["id"]] = body
+                elif reason == "message_id" and not exported_family(body["id"]):
+                    self._purged_families |= self._families.ties(body)
             pending = set(answer["pending"])
             rest = [body for body in rest if body["id"] in pending]
 
+    def _follows_purged(self, body: Body) -> bool:
+        """Leaves a record out if an earlier batch had its message, which the node then no longer sees."""
+        if not self._families.named_by(body) & self._purged_families:
+            return False
+        self._purged_families.add(body["id"])
+        self._purged_copies[body["id"]] = "message_id"
+        self._note([body["id"]], "purged", max(self._snapshots))
+        return True
+
     def outcome(self) -> Uploaded:
-        named = dict.fromkeys([*self._different, *self._unembedded, *self._kept_out("changed")])
+        named = dict.fromkeys([*self._different, *self._unembedded, *self._kept_out("changed", "forwarded")])
         counts = Counter(outcome for id, (outcome, _) in self._outcomes.items() if id not in named)
         uploaded = Uploaded(max(self._snapshots))
         uploaded.inserted, uploaded.replaced = counts["inserted"], counts["replaced"]
@@ -187,8 +202,8 @@ class Upload:
         self._outcomes |= dict.fromkeys(ids, (outcome, snapshot))
         self._snapshots.add(snapshot)
 
-    def _kept_out(self, reason: str) -> list[str]:
-        return [id for id, it in self._purged_copies.items() if it == reason]
+    def _kept_out(self, *reasons: str) -> list[str]:
+        return [id for id, it in self._purged_copies.items() if it in reasons]
 
     def _complaint(self) -> str:
         taken = {
@@ -203,6 +218,8 @@ class Upload:
         reasons += [f"{id!r} gets no vector: {reason}" for id, reason in self._unembedded.items()]
         doubt = "may lie in purged mail, as its family is incomplete. If not, `bring_back` 'untraceable'"
         reasons += [f"{id!r} {doubt}" for id in self._kept_out("changed")]
+        doubt = "may be a purged attachment that was forwarded. If not, `bring_back` 'untraceable'"
+        reasons += [f"{id!r} {doubt}" for id in self._kept_out("forwarded")]
         shown = "; ".join(reasons[:MOST_NAMED]) + ("; ..." if len(reasons) > MOST_NAMED else "")
         hint = ". `replace=True` writes records that differ, and keeps other attributes"
         if self._options["replace"]:

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._documents import OWN_FIELDS, batches, columns, copied, document_body, last_bodies, packed
+from ._families import Families
 from ._paths import named, path_of, query_of
 from ._transport import Transport, encoded, given
 from ._upload import Upload
@@ -313,10 +314,11 @@ class AsyncCollection(Searchable):
         change = partial(
             AsyncCollection(self._transport.keeping_to(described["uid"]), self.name)._change, key=None
         )
-        upload = Upload(self._transport.io, change, options, described["snapshot"], scope)
+        families = Families(described)
+        upload = Upload(self._transport.io, change, options, described["snapshot"], scope, families)
         # An empty cell says that there is no text, but a missing field says nothing.
         blank = {"text": ""} if "text" in names else {}
-        parts = batches(last_bodies(documents, vectors, scope), batch_size)
+        parts = batches(families.in_order(last_bodies(documents, vectors, scope)), batch_size)
         await upload.send_all([blank | body for body in batch] for batch in parts)
         # A gateway may have dropped the header by which each batch names its collection.
         if (await self.describe())["uid"] != described["uid"]:

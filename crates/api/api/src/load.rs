@@ -63,6 +63,15 @@ pub enum Removal {
 pub struct MessageBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message_id: Option<String>,
+    /// Whether its record lacks that, or has it in an attribute of which a purge keeps no hash.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub drops_id: bool,
+    /// The Message-IDs of those that it answers or forwards.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub cited: Vec<String>,
+    /// The `Date` in its text, and its `length`, `from` and `heading`, parted by blanks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub headline: Option<String>,
     /// This and the next three stand in for a Message-ID that the message or its copy lacks.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub from: Option<String>,
@@ -99,6 +108,9 @@ impl From<MessageBody> for MailMessage {
     fn from(body: MessageBody) -> Self {
         let MessageBody {
             message_id,
+            drops_id,
+            headline,
+            cited,
             from,
             sent,
             length,
@@ -110,7 +122,18 @@ impl From<MessageBody> for MailMessage {
             has_uncertain_ends,
         } = body;
         let envelope = from.map(|from| Envelope { from, sent, length, heading });
-        Self { message_id, envelope, holder, is_saved, copies, may_have_changed, has_uncertain_ends }
+        Self {
+            message_id,
+            drops_id,
+            headline,
+            cited,
+            envelope,
+            holder,
+            is_saved,
+            copies,
+            may_have_changed,
+            has_uncertain_ends,
+        }
     }
 }
 
@@ -118,6 +141,9 @@ impl From<MailMessage> for MessageBody {
     fn from(message: MailMessage) -> Self {
         let MailMessage {
             message_id,
+            drops_id,
+            headline,
+            cited,
             envelope,
             holder,
             is_saved,
@@ -129,6 +155,9 @@ impl From<MailMessage> for MessageBody {
             envelope.map(|it| (Some(it.from), it.sent, it.length, it.heading)).unwrap_or_default();
         Self {
             message_id,
+            drops_id,
+            headline,
+            cited,
             from,
             sent,
             length,
@@ -147,7 +176,7 @@ impl From<MailMessage> for MessageBody {
 pub struct PurgedCopy {
     #[schema(value_type = String)]
     pub id: DocId,
-    /// `copy` and `message_id` say what shows it to be purged mail. With `older_id` or `changed` it may be, and with
+    /// `copy` and `message_id` say what shows it to be purged mail. With `older_id`, `changed` or `forwarded` it may be, and with
     /// `hidden` the key can't see all the purges that count.
     #[schema(value_type = String)]
     pub reason: MailObjection,

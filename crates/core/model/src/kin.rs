@@ -10,7 +10,7 @@ use regex_lite::Regex;
 use serde::{Deserialize, Serialize};
 
 use crate::scope_chain::ChainId;
-use crate::{Change, Digest, Traces, Value};
+use crate::{Change, Digest, MailMessage, Traces, Value};
 
 /// A hash of one keyword and its attribute's name. It has no salt, so it confirms a guess at that keyword.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,9 +19,16 @@ pub struct Kin(pub u64);
 /// The names of attributes that hold an identifier which relatives or copies share. Stored erasures depend on this, so it
 /// must never change: a missing hash says that the document had no such value.
 static KEPT: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = "(?i)^(?:message_id|(?:(?:prod|production|beg|begin|doc|document)_)*(?:family|parent|beg(?:in)?_attach(?:ment)?|\
+    let pattern = "(?i)^(?:(?:(?:prod|production|beg|begin|doc|document)_)*(?:family|parent|beg(?:in)?_attach(?:ment)?|\
         attach(?:ment)?_(?:beg|begin|range|group|parent)|group_(?:id|identifier))\
         (?:_(?:bates|beg|begin|control|doc|group|id|identifier|no|num|number|range))*)$";
+    Regex::new(&pattern.replace('_', "[ _.-]*")).expect("the pattern is well formed")
+});
+
+/// The same goes for the names of a Message-ID, which all leave the hash of the first.
+static MESSAGE_IDS: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern =
+        "(?i)^(?:(?:internet|inet|e_mail|eml|mail|smtp|mime|header|rfc(?:_[0-9]+)?)_)*(?:message|msg)_id$";
     Regex::new(&pattern.replace('_', "[ _.-]*")).expect("the pattern is well formed")
 });
 
@@ -31,23 +38,32 @@ const PER_ENTRY: usize = 4;
 
 impl Kin {
     pub fn of(attribute: &str, value: &str) -> Self {
+        let attribute = if Self::names_message_id(attribute) { MailMessage::MESSAGE_ID } else { attribute };
         let digest = Digest::of_fields([&b"kin"[..], attribute.as_bytes(), value.as_bytes()]);
         Self(u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes")).max(1))
     }
 
     /// Whether a purge keeps a hash of this attribute's value, if that is a keyword.
     pub fn is_kept(attribute: &str) -> bool {
-        attribute.len() <= LONGEST_NAME && KEPT.is_match(attribute)
+        Self::is_of_family(attribute) || Self::names_message_id(attribute)
+    }
+
+    pub fn names_message_id(attribute: &str) -> bool {
+        let ends_in_id =
+            attribute.as_bytes().last_chunk::<2>().is_some_and(|it| it.eq_ignore_ascii_case(b"id"));
+        attribute == MailMessage::MESSAGE_ID
+            || ends_in_id && attribute.len() <= LONGEST_NAME && MESSAGE_IDS.is_match(attribute)
     }
 
     /// Whether this attribute's name suggests that relatives share its value.
     pub fn is_of_family(attribute: &str) -> bool {
-        Self::is_kept(attribute) && !attribute.to_ascii_lowercase().starts_with("message")
+        attribute.len() <= LONGEST_NAME && KEPT.is_match(attribute)
     }
 
     pub(crate) fn of_each<'a>(values: impl Iterator<Item = (&'a str, &'a Value)>) -> Vec<Self> {
         Vec::from_iter(values.filter_map(|(name, value)| match value {
             Value::Keyword(word) if Self::is_kept(name) => Some(Self::of(name, word)),
+            _ if Self::names_message_id(name) => Some(Self::of(name, crate::mail::only_word(value)?)),
             _ => None,
         }))
     }

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Date, DocId, Document, ErasedScope, Filter, Kin, Value};
+use crate::{AttributeKind, Date, DocId, Document, ErasedScope, Filter, Kin, Schema, Tie, Value};
 
 /// In a text of mail, this comes before all that release 0.9.0 didn't read. An [`Envelope`] counts only what is before it, so
 /// that it is the same whichever release has read the message. What a later one learns to read belongs after it too.
 pub const ADDITIONS: &str = "\n\n⁂\n";
 /// No line of a message may be longer. Every member of a family gets a copy of the thread's name, so it needs a bound.
 const MAX_ID_BYTES: usize = 998;
+const ID_HEADER: &str = "Message-ID:";
+const BOUNDARY: &[u8] = b"boundary=";
 /// An id without a host needs this many signs to be unique.
 const SHORTEST_BARE_ID: usize = 8;
 /// What programs write where they have no id, before the `@` if there is one.
@@ -55,6 +57,8 @@ pub enum Clue {
     Kin(Kin),
     /// It is not purged, and has a hash that was asked for.
     Stored(Kin),
+    /// It is a load file's message with that hash, and these may be its attachments.
+    Holds(Kin, Tie),
     /// It stands for all of its scope that have left as little.
     Sample(Remainder),
 }
@@ -70,6 +74,8 @@ pub enum Remainder {
     More,
     /// The message that it is attached to.
     Attachment,
+    /// The family of a record that is not imported mail.
+    Member,
 }
 
 /// What a message is known by if it or its copy has no Message-ID. Of what it says, there are only lengths.
@@ -87,7 +93,13 @@ pub struct Envelope {
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct MailMessage {
     pub message_id: Option<String>,
+    /// Whether the import leaves that out, or puts it where no purge finds it.
+    pub drops_id: bool,
     pub envelope: Option<Envelope>,
+    /// Its envelope as the headers in its text have it, which is the same whatever has become of its attributes.
+    pub headline: Option<String>,
+    /// The Message-IDs of those that it answers or forwards.
+    pub cited: Vec<String>,
     /// The attached message that this record lies in.
     pub holder: Option<DocId>,
     /// Whether this message is saved in its record as a text, with all its attachments.
@@ -112,6 +124,8 @@ pub enum MailObjection {
     OlderId,
     /// It may be mail that was purged with other bytes, and left nothing else.
     Changed,
+    /// It is attached to an answer or a forward of a message that has had an attachment purged.
+    Forwarded,
     /// The key can't see all the purges that count.
     Hidden,
 }
@@ -168,6 +182,8 @@ impl MailMessage {
     /// The attribute whose hash a purge leaves.
     pub const MESSAGE_ID: &str = "message_id";
     pub const BODY_DIGEST: &str = "body_digest";
+    /// No more of the messages that one cites, or that are saved in one text, are sought.
+    pub const MAX_NAMED: usize = 20;
     const FROM: &str = "from";
     const SENT: &str = "sent";
     /// The attributes that only group messages, or say where one lies. A message that has other values for them is
@@ -180,19 +196,76 @@ impl MailMessage {
 
     /// What a document says of itself. Only imported mail has an envelope, since a load file's may be any file's.
     pub fn of(document: &Document) -> Self {
-        let text = |name: &str| match document.attributes.get(name)? {
-            Value::Keyword(text) | Value::Text(text) => Some(text.clone()),
-            _ => None,
-        };
-        let sent = if let Some(&Value::Date(sent)) = document.attributes.get(Self::SENT) {
-            Some(sent)
-        } else {
-            None
-        };
-        let envelope = MailId::parse(document.id.as_str())
-            .and_then(|_| text(Self::FROM))
-            .map(|from| Envelope::new(from, sent, &document.text));
-        Self { message_id: text(Self::MESSAGE_ID), envelope, ..Self::default() }
+        let attribute = |name: &str| document.attributes.get(name);
+        let sent = if let Some(&Value::Date(sent)) = attribute(Self::SENT) { Some(sent) } else { None };
+        let text = MailId::parse(document.id.as_str()).map(|_| document.text.as_str());
+        let from = attribute(Self::FROM).and_then(only_word);
+        let links = if let Some(Value::Keywords(it)) = attribute("thread_links") { &it[..] } else { &[] };
+        let cited =
+            ["thread", "in_reply_to", "inreplyto"].into_iter().filter_map(attribute).filter_map(only_word);
+        let message_id = Self::id_in(document);
+        let cited = cited.chain(links.iter().map(String::as_str)).filter(|&it| Some(it) != message_id);
+        Self {
+            message_id: message_id.map(str::to_owned),
+            envelope: text.zip(from).map(|(text, from)| Envelope::new(from.to_owned(), sent, text)),
+            headline: text.and_then(Self::headline_of),
+            cited: cited.map(str::to_owned).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// A load file may also have an id of the mail server's under such a name.
+    pub fn id_in(document: &Document) -> Option<&str> {
+        let named = document.attributes.iter().filter(|it| Kin::names_message_id(it.0));
+        named.filter_map(|it| only_word(it.1)).min_by_key(|it| !it.contains('@'))
+    }
+
+    /// See [`Self::headline`]. Stored erasures depend on it.
+    pub fn headline_of(text: &str) -> Option<String> {
+        let headers = || text.lines().take_while(|it| !it.is_empty());
+        let header = |name| headers().find_map(|it| it.strip_prefix(name));
+        let from = header("From: ")?;
+        let from = addresses(from).next().unwrap_or_else(|| from.to_lowercase());
+        let Envelope { length, heading, .. } = Envelope::new(String::new(), None, text);
+        Some(format!(
+            "{} {length} {from} {}",
+            header("Date: ").unwrap_or_default(),
+            heading.unwrap_or_default()
+        ))
+    }
+
+    /// The messages that are saved in a text with all their headers. It is empty if the text is no such message, and has one
+    /// without any name if that lacks a Message-ID.
+    pub fn saved_in(text: &str) -> Vec<Self> {
+        let has =
+            |line: &str, name: &str| line.get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name));
+        let headers = || text.trim_start().lines().take_while(|it| !it.trim().is_empty());
+        let has_header = |name| headers().any(|line| has(line, name));
+        let is_saved = has_header(ID_HEADER)
+            || has_header("From:") && ["Content-Type:", "Received:"].into_iter().any(has_header);
+        if !is_saved {
+            return Vec::new();
+        }
+        let with_next = text.lines().zip(text.lines().skip(1).chain([""]));
+        let ids = with_next.filter(|it| has(it.0, ID_HEADER)).take(Self::MAX_NAMED).map(|(line, next)| {
+            let id = Some(line[ID_HEADER.len()..].trim()).filter(|it| !it.is_empty()).unwrap_or(next.trim());
+            Some(id.split_inclusive('>').next().unwrap_or_default().to_owned())
+        });
+        let ids = (!has_header(ID_HEADER)).then_some(None).into_iter().chain(ids);
+        let has_parts = text.as_bytes().windows(BOUNDARY.len()).any(|it| it.eq_ignore_ascii_case(BOUNDARY));
+        ids.map(|message_id| Self { message_id, is_saved: has_parts, ..Self::default() }).collect()
+    }
+
+    /// Whether it has a name that stays if its text is redacted, or converted by another program.
+    pub fn is_named(&self) -> bool {
+        self.envelope.is_some() || !self.spellings().is_empty()
+    }
+
+    pub fn cited_messages(&self) -> impl Iterator<Item = Self> {
+        self.cited
+            .iter()
+            .take(Self::MAX_NAMED)
+            .map(|it| Self { message_id: Some(it.clone()), ..Self::default() })
     }
 
     /// The hashes by which a stored or purged document is found.
@@ -202,36 +275,49 @@ impl MailMessage {
     }
 
     /// Stored erasures depend on this, so it must never change.
-    pub(crate) fn envelope_kin(&self) -> Option<Kin> {
-        Some(self.envelope.as_ref()?.kin(!self.spellings().is_empty()))
+    pub(crate) fn envelope_kin(&self) -> Vec<Kin> {
+        self.kin_of_envelopes(!self.spellings().is_empty()).collect()
+    }
+
+    fn kin_of_envelopes(&self, has_message_id: bool) -> impl Iterator<Item = Kin> {
+        let name = if has_message_id { "headline with an id" } else { "headline" };
+        let of_headline = self.headline.iter().map(move |it| Kin::of(name, it));
+        self.envelope.iter().map(move |it| it.kin(has_message_id)).chain(of_headline)
     }
 
     /// The hashes that its other forms have left. Two messages that both have a Message-ID go by that alone.
     pub fn sought(&self) -> Vec<Kin> {
         let mut sought = Vec::from_iter(self.spellings().iter().map(|it| Self::kin_of(it)));
         let lacks_id = sought.is_empty();
-        if let Some(envelope) = &self.envelope {
-            sought.extend([envelope.kin(false)].into_iter().chain(lacks_id.then(|| envelope.kin(true))));
-        }
+        sought.extend(self.kin_of_envelopes(false).chain(self.kin_of_envelopes(true).filter(|_| lacks_id)));
         sought
     }
 
-    /// A filter that every form of these messages passes.
-    pub fn forms_of<'a>(messages: impl Iterator<Item = &'a Self> + Clone) -> Filter {
-        let among = |name: &str, values: BTreeSet<Value>| Filter::In {
-            attribute: name.into(),
-            values: values.into_iter().collect(),
+    /// A filter that every form of these messages passes. An import may have renamed their senders and dates.
+    pub fn forms_of<'a>(messages: impl Iterator<Item = &'a Self> + Clone, schema: &Schema) -> Filter {
+        let among = |fits: &dyn Fn(&str, AttributeKind) -> bool, values: BTreeSet<Value>| {
+            let names = schema.attributes.iter().filter(|it| !values.is_empty() && fits(it.0, *it.1));
+            let test = |name: &String| Filter::In {
+                attribute: name.clone(),
+                values: values.iter().cloned().collect(),
+            };
+            Filter::Or(names.map(|it| test(it.0)).collect())
         };
+        let has_words = |kind| matches!(kind, AttributeKind::Keyword | AttributeKind::Keywords);
         let envelopes = || messages.clone().filter_map(|it| it.envelope.as_ref());
         let undated = envelopes()
             .any(|it| it.sent.is_none())
             .then(|| Filter::Not(Filter::Exists(Self::SENT.into()).into()));
-        let dated = among(Self::SENT, envelopes().filter_map(|it| it.sent).map(Value::Date).collect());
+        let dates = envelopes().filter_map(|it| it.sent).map(Value::Date).collect();
+        let dated = among(&|_, kind| kind == AttributeKind::Date, dates);
+        let ids = messages.clone().flat_map(Self::spellings).map(Value::Keyword).collect();
+        let senders = envelopes().map(|it| Value::Keyword(it.from.clone())).collect();
+        let may_name_sender = |name: &str, kind| has_words(kind) && !["to", "cc", "bcc"].contains(&name);
         Filter::Or(vec![
-            among(Self::MESSAGE_ID, messages.clone().flat_map(Self::spellings).map(Value::Keyword).collect()),
+            among(&|name, kind| has_words(kind) && Kin::names_message_id(name), ids),
             Filter::And(vec![
-                among(Self::FROM, envelopes().map(|it| Value::Keyword(it.from.clone())).collect()),
                 Filter::Or([dated].into_iter().chain(undated).collect()),
+                among(&may_name_sender, senders),
             ]),
         ])
     }
@@ -259,8 +345,7 @@ impl Envelope {
         let header = |name| headers.lines().find_map(|it| it.strip_prefix(name)).unwrap_or_default();
         let heading = sent.is_none().then(|| {
             // Programs differ in the names that they give, and in the order.
-            let words = header("To: ").split([' ', ',', ';', '<', '>', '"', '\'']);
-            let to = BTreeSet::from_iter(words.filter(|it| it.contains('@')).map(str::to_lowercase));
+            let to = BTreeSet::from_iter(addresses(header("To: ")));
             format!("{} {}", length(header("Subject: ")), Vec::from_iter(to).join(","))
         });
         Self { from, sent, length: length(body), heading }
@@ -272,6 +357,19 @@ impl Envelope {
             if has_message_id { "envelope with an id" } else { "envelope" },
             &format!("{when} {} {}", self.length, self.from),
         )
+    }
+}
+
+fn addresses(header: &str) -> impl Iterator<Item = String> {
+    header.split([' ', ',', ';', '<', '>', '"', '\'']).filter(|it| it.contains('@')).map(str::to_lowercase)
+}
+
+/// A load file may have made an attribute a list, or a text.
+pub(crate) fn only_word(value: &Value) -> Option<&str> {
+    match value {
+        Value::Keyword(word) | Value::Text(word) => Some(word),
+        Value::Keywords(words) if words.len() == 1 => Some(&words[0]),
+        _ => None,
     }
 }
 

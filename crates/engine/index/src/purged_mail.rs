@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use tideline_model::{
     Clue, DocId, Document, ErasedScope, Filter, Kin, MailId, MailMessage, MailSummary, Pacer, PurgedMail,
-    PurgedMailQuery, Remainder, Result, Snapshot,
+    PurgedMailQuery, Remainder, Result, Snapshot, Tie,
 };
 use tideline_postings::DocSet;
 
@@ -63,11 +63,15 @@ impl View {
                 let all = MailMessage::left_by(&document).chain(MailMessage::content_of(&document));
                 for kin in all.filter(|kin| sought.contains(kin)) {
                     held.add(2 * size_of::<PurgedMail>() + document.id.as_str().len())?;
-                    found.push(PurgedMail {
-                        id: document.id.clone(),
-                        scope: ErasedScope::Unknown,
-                        clue: Clue::Stored(kin),
-                    });
+                    let listed = |scope, clue| PurgedMail { id: document.id.clone(), scope, clue };
+                    found.push(listed(ErasedScope::Unknown, Clue::Stored(kin)));
+                    if MailId::parse(document.id.as_str()).is_none() {
+                        let scope = self.scope_of_version(place, ordinal)?;
+                        for tie in Tie::held_by(&document, self.schema()) {
+                            held.add(2 * size_of::<PurgedMail>() + document.id.as_str().len())?;
+                            found.push(listed(scope.clone(), Clue::Holds(kin, tie)));
+                        }
+                    }
                 }
             }
         }
@@ -81,13 +85,21 @@ impl View {
                 let (segment, scope) =
                     (&self.all_segments()[place as usize], self.scope_of_version(place, ordinal)?);
                 let tombstone = segment.row_reader().tombstone(ordinal)?;
-                if tombstone.is_none() {
-                    for kin in MailMessage::left_by(&read_mail(segment, ordinal)?) {
-                        summary.unerased.entry(kin).or_default().push((id.clone(), scope.clone()));
+                let (mail_id, mut has_kin) = (MailId::parse(id.as_str()), tombstone.is_none());
+                match tombstone {
+                    Some(it) => has_kin = it.kin().is_some_and(|kin| mail_id.is_some() || !kin.is_empty()),
+                    None => {
+                        let document = read_mail(segment, ordinal)?;
+                        let families = Tie::families_of(&document).filter(|_| mail_id.is_none());
+                        for kin in
+                            MailMessage::left_by(&document).chain(families.map(|it| Kin::of(it.0, it.1)))
+                        {
+                            summary.unerased.entry(kin).or_default().push((id.clone(), scope.clone()));
+                        }
                     }
                 }
-                let Some(mail_id) = MailId::parse(id.as_str()) else { continue };
-                let remainder = Remainder::of(mail_id, tombstone.is_none_or(|it| it.kin().is_some()));
+                let remainder = mail_id.map(|it| Remainder::of(it, has_kin));
+                let Some(remainder) = remainder.or(has_kin.then_some(Remainder::Member)) else { continue };
                 if seen.insert((remainder, scope == ErasedScope::Unknown, scope.clone().into_value())) {
                     summary.samples.push(PurgedMail { id: id.clone(), scope, clue: Clue::Sample(remainder) });
                 }
@@ -108,7 +120,7 @@ impl View {
 fn read_mail(segment: &Segment, ordinal: u32) -> Result<Document> {
     let id = DocId::from(segment.row_reader().id(ordinal)?);
     let mut document = Document { id, ..segment.read_attributes(ordinal)? };
-    if MailMessage::of(&document).envelope.is_some() {
+    if MailId::parse(document.id.as_str()).is_some() {
         document.text = segment.read_text(ordinal)?.text;
     }
     Ok(document)

@@ -159,7 +159,11 @@ impl<'a> Family<'a> {
         self.holder = outer;
         let message = part.headers();
         self.members[place] = message_record(&message, &body, self.zones)?;
-        self.enclosures.messages.insert(place, names_of(&self.members[place])?);
+        let names = names_of(&self.members[place])?;
+        let (thread, cited) = threads::thread_and_cited(&message, &BTreeSet::new());
+        let cited = thread.into_iter().chain(cited).filter(|it| names.message_id.as_ref() != Some(it));
+        let cited = cited.take(MailMessage::MAX_NAMED).collect();
+        self.enclosures.messages.insert(place, MailMessage { cited, ..names });
         let Some(written) = message.header_raw("Date") else { return Ok(()) };
         let flaw = match mail_date::parse(written, self.zones)? {
             Sent::Unreadable => "can't be read, and is only in the text",
@@ -385,6 +389,7 @@ fn names_of(record: &Record) -> Result<MailMessage> {
     Ok(MailMessage {
         message_id: field(MailMessage::MESSAGE_ID).filter(|it| is_message_id(it)).map(str::to_owned),
         envelope: field("from").map(|from| Envelope::new(from.to_owned(), sent, text)),
+        headline: MailMessage::headline_of(text),
         ..MailMessage::default()
     })
 }

@@ -13,7 +13,7 @@ use crate::preconditions::pacer;
 /// No deeper message is read, and a request's holders may form a ring.
 pub(super) const MOST_HOLDERS: usize = 100;
 /// A load looks up no more members that it lacks.
-const MOST_LOOKUPS: usize = 10_000;
+pub(super) const MOST_LOOKUPS: usize = 10_000;
 
 /// By the ids of their messages.
 #[derive(Default)]
@@ -65,24 +65,37 @@ impl Loader<'_> {
             }
         }
         let (places, ids): (Vec<_>, Vec<_>) = lacking.into_iter().unzip();
-        let mut pages = self.node.searcher.last_versions(cluster_state, &self.collection.name, &ids)?;
+        let keep = |at: usize, it| _ = members.insert(places[at], MailMessage::of(&it));
+        self.visit_stored(&ids, cluster_state, access_filter, keep).await?;
+        let mut families = BTreeMap::from_iter(ends.into_keys().map(|it| (it, Family::default())));
+        for ((id, place), message) in members {
+            let family = families.entry(id).or_default();
+            family.first_gap += usize::from(family.first_gap == place);
+            family.messages.extend(message.is_named().then_some((place, message)));
+        }
+        Ok(Families(families))
+    }
+
+    /// Visits the last version of each id that has one which the key may see, with its place among the ids.
+    pub(super) async fn visit_stored(
+        &self,
+        ids: &[DocId],
+        cluster_state: &ClusterState,
+        access_filter: Option<&ValidatedAccessFilter<'_>>,
+        mut visit: impl FnMut(usize, Document),
+    ) -> Result<()> {
+        let mut pages = self.node.searcher.last_versions(cluster_state, &self.collection.name, ids)?;
         let pace = &mut pacer(self.node);
         while let Some(page) = pages.next().await? {
             for (at, last) in page {
                 if let LastVersion::Kept(it) = last
                     && allows(access_filter, &it.upserted, pace).await?
                 {
-                    members.insert(places[at], MailMessage::of(&it.upserted));
+                    visit(at, it.upserted);
                 }
             }
         }
-        let mut families = BTreeMap::from_iter(ends.into_keys().map(|it| (it, Family::default())));
-        for ((id, place), message) in members {
-            let family = families.entry(id).or_default();
-            family.first_gap += usize::from(family.first_gap == place);
-            family.messages.extend((!message.sought().is_empty()).then_some((place, message)));
-        }
-        Ok(Families(families))
+        Ok(())
     }
 }
 

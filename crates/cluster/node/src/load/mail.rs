@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
 use tideline_model::{
-    DocId, Document, ErasedScope, Error, ErrorCode, MailId, MailMessage, MailObjection, Result, Schema,
+    DocId, Document, ErasedScope, Error, ErrorCode, Kin, MailId, MailMessage, MailObjection, Result, Schema,
     ValidatedAccessFilter, Value, Version, names_custodian,
 };
 use tideline_state::ClusterState;
@@ -30,13 +30,15 @@ impl Loader<'_> {
             return Ok(());
         }
         let collection = cluster_state.collection_by_id(self.collection.id)?;
-        let is_mail = |it: &Document| {
-            MailId::parse(it.id.as_str()).is_some()
-                || cluster_state.version() >= Version::V8
-                    && keyword(it, MailMessage::MESSAGE_ID).is_some_and(|it| it.contains('@'))
-        };
+        let knows_load_files = cluster_state.version() >= Version::V8
+            && schema.attributes.keys().any(|name| Kin::names_message_id(name));
+        let is_imported = |it: &Document| MailId::parse(it.id.as_str()).is_some();
         let is_new = |place: usize| plan.verdicts[place].1 == Ok(LoadOutcome::Inserted);
-        let new = Vec::from_iter(plan.documents.iter().filter(|&(&place, it)| is_new(place) && is_mail(it)));
+        let new = plan
+            .documents
+            .iter()
+            .filter(|&(&place, it)| is_new(place) && (knows_load_files || is_imported(it)));
+        let mut new = Vec::from_iter(new);
         let last_purge = Some(collection.last_purge()).filter(|_| !new.is_empty());
         let mut verdicts = Vec::new();
         if collection.last_purge().0 > 0 && !new.is_empty() {
@@ -44,7 +46,16 @@ impl Loader<'_> {
                 BTreeMap::from_iter(load.records.iter().map(|it| (it.document.id.as_str(), &it.document)));
             let undescribed = Vec::from_iter(new.iter().map(|it| it.1).filter(|_| load.mail.is_none()));
             let families = Box::pin(self.families_of(&undescribed, cluster_state, access_filter)).await?;
-            let suspects = Vec::from_iter(new.iter().map(|it| load.suspect(it.1, schema, &by_id, &families)));
+            let holders =
+                Box::pin(self.holders_by_family(&undescribed, cluster_state, access_filter)).await?;
+            let has_id = |it: &Document| MailMessage::id_in(it).is_some_and(|it| it.contains('@'));
+            new.retain(|(_, it)| is_imported(it) || has_id(it) || holders.contains_key(&it.id));
+            let mut suspects = Vec::new();
+            for (_, document) in &new {
+                tokio::task::coop::consume_budget().await;
+                let holders = holders.get(&document.id).map_or(&[][..], Vec::as_slice);
+                suspects.push(load.suspect(document, schema, &by_id, &families, holders));
+            }
             let purges = Purges::of(self.node, cluster_state, collection, &suspects).await?;
             for (&(&place, _), suspect) in new.iter().zip(&suspects) {
                 tokio::task::coop::consume_budget().await;
@@ -83,7 +94,9 @@ impl Loader<'_> {
             let verdict = load.mail.as_ref().map(|_| LoadOutcome::PurgedMail(MailObjection::Hidden, None));
             return Some(verdict.ok_or(Error::new(ErrorCode::Forbidden, message)));
         }
-        if let Some((objection, original)) = purges.original(suspect) {
+        let forwarded = || purges.forwarded(suspect).filter(|_| !load.brings_back_untraceable);
+        let original = purges.original(suspect).or_else(|| Some((MailObjection::Forwarded, forwarded()?)));
+        if let Some((objection, original)) = original {
             let is_shown = access_filter.is_none() || original.scope != ErasedScope::Unknown;
             return Some(Ok(LoadOutcome::PurgedMail(objection, is_shown.then(|| original.id.clone()))));
         }
@@ -101,6 +114,7 @@ impl Load {
         schema: &Schema,
         by_id: &BTreeMap<&str, &Document>,
         families: &'a Families,
+        of_its_family: &'a [MailMessage],
     ) -> Suspect<'a> {
         let own_id = document.id.as_str();
         let family_id = MailId::parse(own_id).map_or(own_id, |it| it.message);
@@ -118,9 +132,18 @@ impl Load {
             let is_saved = own.is_saved;
             messages.extend([(own, is_saved)].into_iter().chain(holders.map(|it| (Cow::Borrowed(it), true))));
         }
-        let (holders, lacks_holders) = families.holders(&document.id);
-        messages.extend(holders.into_iter().map(|it| (Cow::Borrowed(it), true)));
-        Suspect { document, scope: counting_scope(schema, document), messages, lacks_holders }
+        let (holders, mut lacks_holders) = families.holders(&document.id);
+        messages.extend(holders.into_iter().chain(of_its_family).map(|it| (Cow::Borrowed(it), true)));
+        if is_attachment || !of_its_family.is_empty() {
+            let saved = MailMessage::saved_in(&document.text);
+            lacks_holders |= self.mail.is_none() && saved.iter().any(|it| !it.is_named());
+            messages.extend(saved.into_iter().map(|it| (Cow::Owned(it.clone()), it.is_saved)));
+        }
+        let cited = messages.iter().filter(|it| it.1).flat_map(|it| it.0.cited_messages());
+        // A message that is forwarded whole is judged by itself.
+        let is_other = |it: &MailMessage| messages.iter().all(|own| own.0.message_id != it.message_id);
+        let cited = cited.take(MOST_HOLDERS).filter(is_other).collect();
+        Suspect { document, scope: counting_scope(schema, document), messages, cited, lacks_holders }
     }
 
     /// Mail is what a document began as. So of the fields in which they `differ`, it leaves those alone that a later

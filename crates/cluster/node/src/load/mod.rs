@@ -22,6 +22,7 @@ mod from_version_6;
 mod from_version_7;
 mod holders;
 mod kept;
+mod load_files;
 mod mail;
 mod purged_mail;
 

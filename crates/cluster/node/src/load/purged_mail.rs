@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{
     Clue, DocId, Document, ErasedScope, Filter, Kin, MailId, MailMessage, MailObjection, PurgedMail,
-    PurgedMailQuery, Remainder, Result, Value, Version,
+    PurgedMailQuery, Remainder, Result, Schema, Tie, Value, Version,
 };
 use tideline_state::{ClusterState, Collection};
 
@@ -23,6 +23,8 @@ pub(super) struct Suspect<'a> {
     /// The messages that it is, holds or lies in, from that of its family on. Each comes with whether the record may be or hold
     /// one of its attachments.
     pub messages: Vec<(Cow<'a, MailMessage>, bool)>,
+    /// The messages that those answer or forward, and whose attachments they may have taken over.
+    pub cited: Vec<MailMessage>,
     /// Whether it may lie in a message of which nothing is known.
     pub lacks_holders: bool,
 }
@@ -35,6 +37,8 @@ pub(super) struct Purges {
     by_kin: BTreeMap<Kin, Vec<PurgedMail>>,
     /// The ids of the versions with a hash, which need not be purged.
     stored: BTreeMap<Kin, BTreeSet<DocId>>,
+    /// The families of those versions, and of purged ones with that hash, if they are from load files.
+    ties: BTreeMap<Kin, Vec<(Tie, PurgedMail)>>,
     samples: BTreeMap<Remainder, Vec<ErasedScope>>,
 }
 
@@ -64,6 +68,9 @@ impl Purges {
         suspects: &[Suspect<'_>],
     ) -> Result<Self> {
         let purges = Self::default();
+        if suspects.is_empty() {
+            return Ok(purges);
+        }
         if cluster_state.version() < Version::V8 {
             return Ok(purges
                 .with(node, from_version_7::purged_mail(node, cluster_state, collection).await?)
@@ -77,22 +84,25 @@ impl Purges {
         let first = first_query(suspects);
         let scopes = first.scopes.clone();
         let mut purges = ask(purges, first).await?;
-        let holders = Vec::from_iter(suspects.iter().flat_map(Suspect::holders));
-        let has_purged_attachments =
-            [Remainder::Attachment, Remainder::OlderId].iter().any(|it| purges.samples.contains_key(it));
+        let holders = Vec::from_iter(suspects.iter().flat_map(|it| it.holders().chain(&it.cited)));
+        let has_purged_attachments = [Remainder::Attachment, Remainder::OlderId, Remainder::Member]
+            .iter()
+            .any(|it| purges.samples.contains_key(it));
         if holders.is_empty() || !has_purged_attachments {
             return Ok(purges);
         }
         let (kin, forms) = (
             holders.iter().flat_map(|it| it.sought()).collect(),
-            MailMessage::forms_of(holders.iter().copied()),
+            MailMessage::forms_of(holders.iter().copied(), &collection.schema),
         );
         purges =
             ask(purges, PurgedMailQuery { kin, stored: Some(forms), ..PurgedMailQuery::default() }).await?;
-        let beginnings = BTreeSet::from_iter(purges.stored.values().flatten().filter_map(beginning));
-        if !beginnings.is_empty() {
-            purges =
-                ask(purges, PurgedMailQuery { beginnings, scopes, ..PurgedMailQuery::default() }).await?;
+        purges.tie_purged_forms(&collection.schema);
+        let forms = purges.stored.values().flatten().chain(purges.by_kin.values().flatten().map(|it| &it.id));
+        let beginnings = BTreeSet::from_iter(forms.filter_map(beginning));
+        let kin = BTreeSet::from_iter(purges.ties.values().flatten().map(|it| it.0.family));
+        if !beginnings.is_empty() || !kin.is_empty() {
+            purges = ask(purges, PurgedMailQuery { beginnings, kin, scopes, stored: None }).await?;
         }
         match purges.query_for_siblings(suspects) {
             Some(query) => ask(purges, query).await,
@@ -117,9 +127,21 @@ impl Purges {
                 self.by_kin.entry(kin).or_default().push(version);
             }
             Clue::Stored(kin) => _ = self.stored.entry(kin).or_default().insert(version.id),
+            Clue::Holds(kin, tie) => self.ties.entry(kin).or_default().push((tie, version)),
             Clue::Sample(remainder) => {
                 let scopes = self.samples.entry(remainder).or_default();
                 scopes.extend(Some(version.scope).filter(|it| !scopes.contains(it)));
+            }
+        }
+    }
+
+    /// Of a purged message of a load file, only a family that is named after it can be found.
+    fn tie_purged_forms(&mut self, schema: &Schema) {
+        for (&kin, versions) in &self.by_kin {
+            for version in versions.iter().filter(|it| beginning(&it.id).is_none()) {
+                let remains = Document { id: version.id.clone(), ..Document::default() };
+                let ties = Tie::held_by(&remains, schema).map(|tie| (tie, version.clone()));
+                self.ties.entry(kin).or_default().extend(ties);
             }
         }
     }
@@ -128,7 +150,9 @@ impl Purges {
     fn query_for_siblings(&self, suspects: &[Suspect]) -> Option<PurgedMailQuery> {
         let (mut kin, mut digests, mut families) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for suspect @ Suspect { document, .. } in suspects {
-            let purged = BTreeSet::from_iter(self.attachments_like(suspect).map(|it| it.0.message));
+            let purged = self.attachments_like(suspect, suspect.holders().chain(&suspect.cited));
+            let purged =
+                BTreeSet::from_iter(purged.filter_map(|it| Some(MailId::parse(it.id.as_str())?.message)));
             if !purged.is_empty() {
                 kin.extend(MailMessage::content_of(document));
                 digests.extend(document.attributes.get(MailMessage::BODY_DIGEST).cloned());
@@ -161,7 +185,9 @@ impl Purges {
         let copies = suspect.messages[0].0.copies.iter().filter_map(|it| MailId::parse(it.as_str()));
         let mut others = (namesakes.flatten().filter(|it| suspect.counts(&it.scope)))
             .chain(copies.flat_map(in_its_place).map(|it| it.1).filter(|it| !it.id.as_str().contains('.')))
-            .chain(self.attachments_like(suspect).filter(|it| !self.still_has(it.0, suspect)).map(|it| it.1));
+            .chain(
+                self.attachments_like(suspect, suspect.holders()).filter(|it| !self.still_has(it, suspect)),
+            );
         copy.map(|it| (MailObjection::Copy, it.1))
             .or_else(|| Some((MailObjection::MessageId, others.next()?)))
     }
@@ -176,28 +202,44 @@ impl Purges {
         parsed.filter(move |it| it.0.beginning() == id.beginning())
     }
 
-    /// The purged attachments of other forms of the record's messages. Those of an attached message come after it.
+    /// A purged attachment of a message that the record's own answers or forwards. Mail programs attach such a file again.
+    pub fn forwarded<'a>(&'a self, suspect: &'a Suspect) -> Option<&'a PurgedMail> {
+        self.attachments_like(suspect, suspect.cited.iter()).find(|it| !self.still_has(it, suspect))
+    }
+
+    /// The purged attachments of other forms of these messages. Those of an attached message come after it.
     fn attachments_like<'a>(
         &'a self,
         suspect: &'a Suspect,
-    ) -> impl Iterator<Item = (MailId<'a>, &'a PurgedMail)> {
-        let forms = suspect.holders().flat_map(|message| {
-            let stored = message.sought().into_iter().filter_map(|kin| self.stored.get(&kin));
-            stored.flatten().chain(&message.copies).filter_map(|it| MailId::parse(it.as_str()))
-        });
+        messages: impl Iterator<Item = &'a MailMessage> + Clone,
+    ) -> impl Iterator<Item = &'a PurgedMail> {
+        let has_any = !self.ids.is_empty();
+        let sought = Vec::from_iter(messages.clone().filter(|_| has_any).flat_map(MailMessage::sought));
+        let stored = sought.iter().filter_map(|kin| self.stored.get(kin)).flatten();
+        let purged = sought.iter().filter_map(|kin| self.by_kin.get(kin)).flatten().map(|it| &it.id);
+        let forms = stored.chain(purged).chain(messages.flat_map(|it| &it.copies));
         // The same bytes have the same numbers.
-        let forms = forms.filter(|form| {
+        let forms = Vec::from_iter(forms.filter_map(|it| MailId::parse(it.as_str())).filter(|form| {
             !form.part.is_empty() || suspect.id().is_none_or(|id| id.beginning() != form.beginning())
-        });
+        }));
         let after = |form: MailId<'a>| {
             self.members(form).filter(move |it| (it.0.part.len(), it.0.part) > (form.part.len(), form.part))
         };
-        forms.flat_map(after).filter(|it| suspect.counts(&it.1.scope))
+        let ties = sought.into_iter().filter_map(|kin| self.ties.get(&kin)).flatten();
+        // Another id of the very same family is another attachment.
+        let is_own =
+            |tie: &Tie| Tie::families_of(suspect.document).any(|it| Kin::of(it.0, it.1) == tie.family);
+        let tied = ties.filter(move |it| !is_own(&it.0)).flat_map(|(tie, form)| {
+            let members = self.by_kin.get(&tie.family).into_iter().flatten();
+            members.filter(|it| tie.holds(&form.id, &it.id) && (tie.is_namesake || it.scope == form.scope))
+        });
+        forms.into_iter().flat_map(after).map(|it| it.1).chain(tied).filter(|it| suspect.counts(&it.scope))
     }
 
     /// Whether the family of the `purged` attachment has another with the record's content. A slip sheet may have the digest of
     /// what it stands for, so a purged id doesn't count.
-    fn still_has(&self, purged: MailId, suspect: &Suspect) -> bool {
+    fn still_has(&self, purged: &PurgedMail, suspect: &Suspect) -> bool {
+        let Some(purged) = MailId::parse(purged.id.as_str()) else { return false };
         let alike = MailMessage::content_of(suspect.document).and_then(|kin| self.stored.get(&kin));
         let later = alike.into_iter().flat_map(|it| it.range(DocId::from(purged.message)..));
         later.take_while(|id| id.as_str().starts_with(purged.message)).any(|id| !self.has(id))
@@ -207,10 +249,13 @@ impl Purges {
     pub fn doubt(&self, suspect: &Suspect) -> Option<MailObjection> {
         let message = suspect.id().map(|_| &suspect.messages[0].0)?;
         match self.samples.iter().find(|(_, scopes)| scopes.iter().any(|it| suspect.counts(it)))?.0 {
+            Remainder::Member => None,
             _ if suspect.lacks_holders => Some(MailObjection::Changed),
             Remainder::OlderId => Some(MailObjection::OlderId),
             _ if message.has_uncertain_ends => Some(MailObjection::Changed),
-            Remainder::More | Remainder::Attachment if message.message_id.is_some() => None,
+            Remainder::More | Remainder::Attachment if message.message_id.is_some() && !message.drops_id => {
+                None
+            }
             _ => message.may_have_changed.then_some(MailObjection::Changed),
         }
     }
@@ -221,7 +266,10 @@ fn first_query(suspects: &[Suspect]) -> PurgedMailQuery {
     let ids = suspects.iter().map(|it| &it.document.id).chain(messages().flat_map(|it| &it.copies));
     PurgedMailQuery {
         beginnings: ids.filter_map(beginning).collect(),
-        kin: messages().flat_map(MailMessage::sought).collect(),
+        kin: messages()
+            .chain(suspects.iter().flat_map(|it| &it.cited))
+            .flat_map(MailMessage::sought)
+            .collect(),
         stored: None,
         scopes: suspects.iter().map(|it| it.scope.cloned()).collect::<Option<_>>(),
     }

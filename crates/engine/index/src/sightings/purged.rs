@@ -100,8 +100,9 @@ impl<'a> Purges<'a> {
         if segment.rows.is_upsert(ordinal) {
             return Ok(segment.read_attributes(ordinal)?.attributes.contains_key(by));
         }
-        let kept =
-            schema.attributes.iter().filter(|it| *it.1 == AttributeKind::Keyword && Kin::is_kept(it.0));
+        let kept = schema.attributes.iter().filter(|it| {
+            *it.1 == AttributeKind::Keyword && Kin::is_kept(it.0) || Kin::names_message_id(it.0)
+        });
         let kin = segment.row_reader().tombstone(ordinal)?.and_then(|it| it.kin());
         Ok(kin.is_some_and(|it| it.len() == kept.count()))
     }

@@ -201,7 +201,11 @@ impl<'a> MailCheck<'a> {
     fn verdict_on(&self, objection: &PurgedCopy, record: &Record) -> Option<Omission> {
         let origin = record.origin();
         match objection.reason {
-            MailObjection::OlderId | MailObjection::Changed if self.takes_untraceable => None,
+            MailObjection::OlderId | MailObjection::Changed | MailObjection::Forwarded
+                if self.takes_untraceable =>
+            {
+                None
+            }
             MailObjection::Changed if !origin.is_wrapped && !origin.has_uncertain_ends => None,
             _ => {
                 let has_custodian = self.fields.constants.keys().any(|it| names_custodian(it));

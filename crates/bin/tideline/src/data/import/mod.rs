@@ -6,6 +6,7 @@
 mod copies;
 mod deleted;
 mod edits;
+mod families;
 mod history;
 mod input;
 mod mail;
@@ -192,8 +193,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let mut template = arguments.template();
     template.bring_back.extend(arguments.bring_back_untraceable.then_some(Removal::Untraceable));
     let sender = Sender::new(remote.clone(), history, template, batch_size, &mut totals, &mut progress);
-    let outcome =
-        sender.send_all(Records::new(&sources, &options, &remote.schema, "sent"), &mut survey).await;
+    survey.families.finish(collection.last_purge.0 > 0);
+    let read = || Records::new(&sources, &options, &remote.schema, "sent");
+    let outcome = sender.send_all(read, &mut survey).await;
     outcome.inspect_err(|_| {
         eprintln!("{} records are in. The same command goes on from there.", progress.offset())
     })?;

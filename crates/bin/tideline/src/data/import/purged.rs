@@ -6,7 +6,7 @@ use std::iter::successors;
 use anyhow::Result;
 use tideline_api::{LoadRequest, MessageBody, PurgedCopy, Removal};
 use tideline_files::Fields;
-use tideline_model::{DocId, MailId, MailMessage, MailObjection};
+use tideline_model::{DocId, Kin, MailId, MailMessage, MailObjection};
 
 use super::records::Record;
 use super::standing::{RECORDS_A_LOOKUP, outline};
@@ -15,16 +15,16 @@ use crate::data::Remote;
 /// What a load must be told of the messages that this record is, holds or lies in, by their ids.
 pub fn described(fields: &Fields, record: &Record) -> Vec<(String, MessageBody)> {
     let (origin, family) = (record.origin(), record.family());
-    // A purge leaves the hash only of an attribute of this name.
     let name = MailMessage::MESSAGE_ID;
-    let is_stored = fields.attribute_of(name) == name && !fields.ignored.iter().any(|it| it == name);
+    let is_stored =
+        Kin::names_message_id(&fields.attribute_of(name)) && !fields.ignored.iter().any(|it| it == name);
     let id_at = |place: usize| if place == 0 { family.to_string() } else { format!("{family}.{place:04}") };
     let holder_of = |place: &usize| origin.enclosures.holders.get(place).copied();
     let places = successors(Some(place_of(&record.document.id)).filter(|&it| it > 0), holder_of).chain([0]);
     let describe = |place: usize| {
         let mut message = origin.enclosures.messages.get(&place).cloned().unwrap_or_default();
         message.holder = holder_of(&place).map(|it| id_at(it).as_str().into());
-        message.message_id.take_if(|_| place == 0 && !is_stored);
+        message.drops_id = place == 0 && !is_stored;
         message.has_uncertain_ends = place == 0 && origin.has_uncertain_ends;
         (place == 0 || message != MailMessage::default()).then(|| (id_at(place), message.into()))
     };
@@ -87,6 +87,9 @@ pub fn complaint(PurgedCopy { id, reason, of }: &PurgedCopy, has_custodian: bool
         MailObjection::Changed => format!(
             "it may have been purged with other bytes, or as a part of another message, since its file has changed, \
              can be read in several ways, or lacks an earlier member of its family. {IF_NONE}"
+        ),
+        MailObjection::Forwarded => format!(
+            "it may be the attachment that was purged{under}, since its message answers or forwards that one's. {IF_NONE}"
         ),
         MailObjection::Hidden => {
             "the collection has had a purge, and this key may not ask whether that was of this \

@@ -8,6 +8,7 @@ use tideline_api::{DocumentBody, Vector};
 use tideline_files::{BadRecord, Doubts, MailOrigin, Options, Reader, Source};
 use tideline_model::{DocId, Document, Schema, Value};
 
+use super::families::FamilyKey;
 use crate::table::progress_bar;
 
 /// This keeps a batch well below the 64 MiB limit on a body, even if JSON escapes every byte as
@@ -30,6 +31,8 @@ pub struct Record {
     pub has_text_field: bool,
     pub mail_origin: Option<MailOrigin>,
     pub doubts: Doubts,
+    /// Its family in a table or an export, once the survey has completed it.
+    pub family_key: Option<FamilyKey>,
 }
 
 /// How a collection has or had a message.
@@ -142,6 +145,7 @@ impl<'a> Records<'a> {
                 has_text_field: reader.has_text(),
                 mail_origin: reader.mail_origin(),
                 doubts: reader.take_doubts(),
+                family_key: None,
                 document,
             })));
         }

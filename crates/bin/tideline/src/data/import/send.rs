@@ -6,9 +6,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tideline_api::{LoadRequest, LoadResponse};
 use tideline_files::{BadRecord, Fields};
-use tideline_model::{DocId, MailId, MailMessage, Snapshot, names_custodian};
+use tideline_model::{DocId, MailId, MailMessage, MailObjection, Snapshot, Tie, names_custodian};
 use tokio::task::JoinHandle;
 
+use super::families::FamilyKey;
 use super::history::{Chain, History};
 use super::progress::Progress;
 use super::purged::{complaint, described};
@@ -34,6 +35,16 @@ pub struct Sender<'a> {
     has_custodian: bool,
     /// The fields in which mail may differ from its document and still be the same.
     surroundings: Vec<String>,
+    /// The family with which the last batch has ended.
+    open_family: Option<OpenFamily>,
+}
+
+/// A family that may go on in the next batch, where the node no longer sees a message that it has kept out.
+struct OpenFamily {
+    key: FamilyKey,
+    sent: BTreeSet<DocId>,
+    /// Why one of those was kept out.
+    objection: Option<String>,
 }
 
 /// Records with the same columns.
@@ -80,18 +91,20 @@ impl<'a> Sender<'a> {
             first_named: u64::MAX,
             has_custodian: false,
             surroundings: Vec::new(),
+            open_family: None,
         }
     }
 
     /// Reading the files blocks this thread, which is fine because the batches are sent on other threads.
-    pub async fn send_all(mut self, mut records: Records<'_>, survey: &mut Survey) -> Result<()> {
+    pub async fn send_all<'r>(mut self, read: impl Fn() -> Records<'r>, survey: &mut Survey) -> Result<()> {
+        let mut records = read();
         let field = |name| format!("attributes.{}", records.options.fields.attribute_of(name));
         self.surroundings = MailMessage::SURROUNDINGS.map(field).into();
         self.has_custodian = records.options.fields.constants.keys().any(|it| names_custodian(it));
         self.first_named = survey.first_set_aside;
         let offset = self.progress.offset();
         let (mut batch, fields) = (Batch::default(), &records.options.fields);
-        let mut met = 0;
+        let (mut met, mut put_off) = (0, 0);
         while let Some(record) = records.next()? {
             // The survey has named the bad records.
             let Ok(mut record) = record else { continue };
@@ -99,39 +112,85 @@ impl<'a> Sender<'a> {
                 continue;
             }
             met += 1;
-            survey.complete(&mut record);
             if record.number <= offset {
                 self.totals.resumed += 1;
-                continue;
+            } else if survey.families.is_scattered(&record) {
+                self.first_named = self.first_named.min(record.number);
+                put_off += 1;
+            } else {
+                survey.complete(&mut record);
+                self.add(&mut batch, record, fields).await?;
             }
-            while !batch.has_room_for(&record, self.batch_size) {
-                let rest = batch.split_off_family_of(&record);
-                self.send(std::mem::replace(&mut batch, rest), fields).await?;
+        }
+        drop(records);
+        for families in survey.families.readings() {
+            let (mut records, mut members) = (read(), Vec::new());
+            while let Some(record) = records.next()? {
+                let Ok(mut record) = record else { continue };
+                let is_due = survey.families.of(&record).is_some_and(|it| families.contains(&it));
+                if is_due && record.number > offset && survey.is_to_be_sent(&record)? {
+                    survey.complete(&mut record);
+                    members.push(record);
+                }
             }
-            batch.bytes += record.document.total_bytes();
-            batch.records.push(record);
+            put_off -= members.len() as i64;
+            members.sort_by(|a, b| {
+                (a.family_key, Tie::rank(&a.document.id)).cmp(&(b.family_key, Tie::rank(&b.document.id)))
+            });
+            for record in members {
+                self.add(&mut batch, record, fields).await?;
+            }
         }
         self.send(batch, fields).await?;
         while !self.in_flight.is_empty() {
             self.settle_oldest().await?;
         }
-        ensure!(met == survey.count_to_be_sent(), CHANGED);
+        ensure!(met == survey.count_to_be_sent() && put_off == 0, CHANGED);
         Ok(())
     }
 
-    async fn send(&mut self, Batch { records, .. }: Batch, fields: &Fields) -> Result<()> {
+    async fn add(&mut self, batch: &mut Batch, record: Record, fields: &Fields) -> Result<()> {
+        while !batch.has_room_for(&record, self.batch_size) {
+            let rest = batch.split_off_family_of(&record);
+            self.send(std::mem::replace(batch, rest), fields).await?;
+        }
+        batch.bytes += record.document.total_bytes();
+        batch.records.push(record);
+        Ok(())
+    }
+
+    /// The node judges an attachment by the earlier members of its family. So those must have arrived, and if one has been
+    /// kept out as purged mail, the rest of a load file's family is set aside.
+    async fn continue_family(&mut self, records: &mut Vec<Record>) -> Result<()> {
+        let key = self.open_family.as_ref().map(|it| it.key);
+        if key.is_some() && records.first().is_some_and(|it| it.family_key == key) {
+            while !self.in_flight.is_empty() {
+                self.settle_oldest().await?;
+            }
+            if let Some(reason) = self.open_family.as_ref().and_then(|it| it.objection.clone()) {
+                for record in records.extract_if(.., |it| it.family_key == key) {
+                    self.totals.reject_late(&record.named(reason.clone()), "because of a purge")?;
+                }
+            }
+        }
+        if let Some(last) = records.last() {
+            let members =
+                records.iter().filter(|it| it.family_key == last.family_key && exported_id(it).is_none());
+            let sent = members.map(|it| it.document.id.clone()).collect();
+            self.open_family = last.family_key.map(|key| OpenFamily { key, sent, objection: None });
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, Batch { mut records, .. }: Batch, fields: &Fields) -> Result<()> {
+        self.continue_family(&mut records).await?;
         let Some(last) = records.last() else { return Ok(()) };
-        let (last_number, columns) = (last.number, last.columns.to_vec());
+        let last_number = records.iter().map(|it| it.number).max().unwrap_or(last.number);
+        let columns = last.columns.to_vec();
         let mail =
             last.mail_origin.is_some().then(|| records.iter().flat_map(|it| described(fields, it)).collect());
         let only_adds_mail = !self.template.replace && mail.is_some();
-        // The node judges an exported attachment by the earlier members of its family, so those must have arrived.
-        let most = if exported_id(&records[0]).is_some_and(|it| !it.part.is_empty()) {
-            1
-        } else {
-            BATCHES_IN_FLIGHT
-        };
-        while self.in_flight.len() >= most {
+        while self.in_flight.len() >= BATCHES_IN_FLIGHT {
             self.settle_oldest().await?;
         }
         let scope = self.remote.schema.scoped_by().map(|(name, _)| name);
@@ -173,6 +232,11 @@ impl<'a> Sender<'a> {
         places: &BTreeMap<DocId, BadRecord>,
         unscoped: &BTreeSet<DocId>,
     ) -> Result<bool> {
+        if let Some(family) = &mut self.open_family {
+            let mut kept_out = answer.purged_copies.iter().filter(|it| it.reason == MailObjection::MessageId);
+            let reason = kept_out.find(|it| family.sent.contains(&it.id)).and_then(|it| complaint(it, false));
+            family.objection = family.objection.take().or(reason);
+        }
         let totals = &mut *self.totals;
         totals.snapshot = totals.snapshot.max(Some(answer.snapshot));
         totals.inserted += answer.inserted.len() as u64;
@@ -231,10 +295,9 @@ impl Batch {
         })
     }
 
-    /// Takes the last records out if they are exported members of the `next` one's family, unless they are all.
+    /// Takes the last records out if they are members of the `next` one's family, unless they are all.
     fn split_off_family_of(&mut self, next: &Record) -> Self {
-        let Some(next) = exported_id(next) else { return Self::default() };
-        let is_stranger = |it: &Record| exported_id(it).is_none_or(|it| it.message != next.message);
+        let is_stranger = |it: &Record| it.family_key.is_none() || it.family_key != next.family_key;
         let start = self.records.iter().rposition(is_stranger).map_or(self.records.len(), |it| it + 1);
         let records = self.records.split_off(start);
         Self { bytes: records.iter().map(|it| it.document.total_bytes()).sum(), records }

@@ -12,6 +12,7 @@ use tideline_model::{Digest, DocId};
 
 use super::Arguments;
 use super::edits::Edits;
+use super::families::Families;
 use super::mail::{CUSTODIANS_HINT, Findings, MailCheck, Omission};
 use super::records::{Held, Record, Records};
 use super::totals::Totals;
@@ -33,6 +34,7 @@ pub struct Survey {
     held_ids: HashMap<DocId, Held>,
     /// The number of the first valid record that was set aside. Another flag or key may let it in.
     pub first_set_aside: u64,
+    pub families: Families,
     edits: Edits,
 }
 
@@ -61,6 +63,7 @@ impl Survey {
             of_other_scopes: HashSet::new(),
             held_ids: HashMap::new(),
             first_set_aside: u64::MAX,
+            families: Families::default(),
             edits: Edits::new(arguments.check, arguments.replace),
         };
         while let Some(record) = records.next()? {
@@ -97,6 +100,7 @@ impl Survey {
                 continue;
             }
             survey.add(&record, scope, sources, totals)?;
+            survey.families.add(&record);
             survey.edits.add(sources[record.source].provenance, &mut record, remote).await?;
             if let Some(mail) = mail.as_mut().filter(|_| record.mail_origin.is_some()) {
                 survey.hold_back(mail.add(record).await?, totals)?;
@@ -174,6 +178,7 @@ impl Survey {
     /// is the own id of another record.
     pub fn complete(&mut self, record: &mut Record) {
         self.edits.tidy(record);
+        record.family_key = self.families.of(record);
         let held = record.mail_origin.as_ref().and_then(|_| self.held_ids.get(&record.family()));
         if let Some(held) = held.filter(|held| !self.last.contains_key(&short_hash(&held.id))) {
             record.move_to_family(held);

@@ -1,0 +1,55 @@
+//! Which records of a load file may be attached to which, as their families' attributes show.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DocId, Document, Kin, Schema, Value};
+
+/// A family whose members may be attached to some document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tie {
+    pub family: Kin,
+    /// Whether it is named after that document. Otherwise that is only a member, and its attachments come after it.
+    pub is_namesake: bool,
+}
+
+impl Tie {
+    /// The attributes that name a document's family or parent, each with its value.
+    pub fn families_of(document: &Document) -> impl Iterator<Item = (&str, &str)> {
+        document.attributes.iter().filter_map(|(name, value)| match value {
+            Value::Keyword(word) if Kin::is_of_family(name) => Some((name.as_str(), word.as_str())),
+            _ => None,
+        })
+    }
+
+    /// Whether the attribute names the document above, which siblings share, and not a whole family.
+    pub fn names_parent(attribute: &str) -> bool {
+        attribute.to_ascii_lowercase().contains("parent")
+    }
+
+    /// Vendors write the likes of `0` and `N/A` for a document that has no family.
+    pub fn is_placeholder(value: &str) -> bool {
+        !value.bytes().any(|it| (b'1'..=b'9').contains(&it))
+    }
+
+    /// A document with a family of another name is no namesake, since families may be numbered apart from documents.
+    pub fn held_by<'a>(document: &'a Document, schema: &'a Schema) -> impl Iterator<Item = Self> + 'a {
+        let id = document.id.as_str();
+        schema.attributes.keys().filter(|name| Kin::is_of_family(name)).filter_map(move |name| {
+            let own = match document.attributes.get(name) {
+                Some(Value::Keyword(own)) if !Self::names_parent(name) && !Self::is_placeholder(own) => own,
+                _ => id,
+            };
+            Some(Self { family: Kin::of(name, own), is_namesake: own == id })
+        })
+    }
+
+    /// Whether this member of the family may be attached to the `holder`, whose tie this is.
+    pub fn holds(&self, holder: &DocId, member: &DocId) -> bool {
+        holder != member && (self.is_namesake || Self::rank(holder) < Self::rank(member))
+    }
+
+    /// The order of a family's members, whose numbers need not be padded.
+    pub fn rank(id: &DocId) -> (usize, &str) {
+        (id.as_str().len(), id.as_str())
+    }
+}
