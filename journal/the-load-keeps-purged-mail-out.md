@@ -46,6 +46,7 @@ A purge that was taken back for one copy used to free all others. It no longer d
 
 The first design asked only about inserts, so `--replace` wrote purged mail over its slip sheet. Asking about every replacement would stop Bates overlays and moves of slip sheets, and the redaction of another custodian's stored copy.
 So a replacement is kept out only if its own id was purged, and it changes the text, the subject, a person or the file's name.
+[That now goes for every document](bugs/import-and-export/bug-replacing-a-volume-undoes-a-clawback.md).
 
 ## Keys
 

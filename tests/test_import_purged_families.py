@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issues import KNOWN_ISSUE, promise
 from support import PROGRAM, Cluster, eventually
 from test_import_changed_mailboxes import ASIDE
 from test_import_forms_of_purged_mail import form as numbered_form
@@ -186,6 +187,16 @@ def test_a_saved_message_in_an_export_is_known_by_its_message_id(cluster, purged
     cluster.run("export", other.name, "--all-attributes", "-o", "out.jsonl")
     cluster.run("import", cases.name, "out.jsonl", "--create", "--bring-back-untraceable", ASIDE)
     assert numbers(cases, purged) == [1]
+
+
+@KNOWN_ISSUE
+def test_a_purged_attachment_stays_out_of_a_later_import_than_its_message(cluster):
+    cases = first_form(cluster, "mailbox", None)
+    purge(cases, "advice OR annex OR price")
+    message, *attachments = rows("B", "BegAttach", [0])
+    for part in [message], attachments:
+        cluster.run("import", cases.name, volume("in.csv", "BegAttach", part), *KEN)
+    promise(numbers(cases, "annex") == [])
 
 
 def test_html_mail_that_0_9_has_read_stays_out_after_its_purge(tmp_path, previous):

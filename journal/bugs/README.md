@@ -501,6 +501,11 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [`--withhold-families` exported an attachment because other documents shared a value](import-and-export/bug-large-group-frees-a-family.md)
 - [A purged attachment came back through the import of an export](import-and-export/bug-export-brings-a-purged-attachment-back.md)
 - [A purged draft kept unrelated mail out](import-and-export/bug-purged-draft-keeps-others-out.md)
+- [Importing a volume again undid a clawback and a redaction](import-and-export/bug-replacing-a-volume-undoes-a-clawback.md)
+- [A tracked letter took a word out of its phrase](import-and-export/bug-tracked-letter-breaks-a-phrase.md)
+- [A load file brought a purged attachment back](import-and-export/bug-load-file-brings-a-purged-attachment-back.md)
+- [Purged mail came back under other names of its columns](import-and-export/bug-purged-mail-returns-under-other-columns.md)
+- [A plain forward, and a saved message in an export, brought a purged attachment back](import-and-export/bug-forward-brings-a-purged-attachment-back.md)
 - [`w10 year` and `within twelve words of` were searched as phrases](import-and-export/bug-more-loose-distances.md)
 
 ## Archives, receipts and purges

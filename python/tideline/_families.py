@@ -10,8 +10,8 @@ Body = dict[str, Any]
 MESSAGE = re.compile("M-[0-9a-f]{24,}")
 #: The names of attributes in letters alone. The node has the exact lists.
 FAMILY = re.compile(
-    "(prod|production|beg|begin|doc|document)*"
-    "(family|parent|beg(in)?attach|attach(ment)?(beg|range|group|parent)|groupid)(?!.*(date|name|subject)).*"
+    "(prod|production|beg|begin|doc|document|bates|control|number|num|no)*"
+    "(family|parent|beg(in)?att|attach(ment)?(beg|range|group|parent)|groupid)(?!.*(date|name|subject)).*"
 )
 MESSAGE_ID = re.compile(".*(message|msg)id")
 
@@ -34,12 +34,15 @@ class Families:
         kinds = described["attributes"] if described.get("last_purge") else {}
         letters = {name: re.sub("[^a-z]", "", name.lower()) for name in kinds}
         has_message_ids = any(MESSAGE_ID.fullmatch(it) for it in letters.values())
-        names = [name for name in kinds if kinds[name] == "keyword" and FAMILY.fullmatch(letters[name])]
+        names = [
+            name for name in kinds if kinds[name].startswith("keyword") and FAMILY.fullmatch(letters[name])
+        ]
         self._attributes = names if has_message_ids else []
 
     def named_by(self, body: Body) -> set[str]:
         """The families and parents that a load file's record names, but for the likes of `0` and `N/A`."""
-        values = (body.get("attributes", {}).get(name) for name in self._attributes)
+        cells = (body.get("attributes", {}).get(name) for name in self._attributes)
+        values = (word for it in cells for word in (it if isinstance(it, list) else [it]))
         named = {it for it in values if isinstance(it, str) and re.search("[1-9]", it)}
         return set() if exported_family(body["id"]) else named
 

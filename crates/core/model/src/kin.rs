@@ -19,7 +19,7 @@ pub struct Kin(pub u64);
 /// The names of attributes that hold an identifier which relatives or copies share. Stored erasures depend on this, so it
 /// must never change: a missing hash says that the document had no such value.
 static KEPT: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = "(?i)^(?:(?:(?:prod|production|beg|begin|doc|document)_)*(?:family|parent|beg(?:in)?_attach(?:ment)?|\
+    let pattern = "(?i)^(?:(?:(?:prod|production|beg|begin|doc|document|bates|control|number|num|no)_)*(?:family|parent|beg(?:in)?_att(?:ach(?:ment)?)?|\
         attach(?:ment)?_(?:beg|begin|range|group|parent)|group_(?:id|identifier))\
         (?:_(?:bates|beg|begin|control|doc|group|id|identifier|no|num|number|range))*)$";
     Regex::new(&pattern.replace('_', "[ _.-]*")).expect("the pattern is well formed")
@@ -61,11 +61,19 @@ impl Kin {
     }
 
     pub(crate) fn of_each<'a>(values: impl Iterator<Item = (&'a str, &'a Value)>) -> Vec<Self> {
-        Vec::from_iter(values.filter_map(|(name, value)| match value {
-            Value::Keyword(word) if Self::is_kept(name) => Some(Self::of(name, word)),
-            _ if Self::names_message_id(name) => Some(Self::of(name, crate::mail::only_word(value)?)),
-            _ => None,
-        }))
+        let words =
+            values.flat_map(|(name, value)| Self::kept_words(name, value).iter().map(move |it| (name, it)));
+        words.map(|(name, word)| Self::of(name, word)).collect()
+    }
+
+    /// One separator in one cell makes a load file's whole column a list.
+    pub(crate) fn kept_words<'a>(attribute: &str, value: &'a Value) -> &'a [String] {
+        match value {
+            Value::Keyword(word) if Self::is_kept(attribute) => std::slice::from_ref(word),
+            Value::Text(word) if Self::names_message_id(attribute) => std::slice::from_ref(word),
+            Value::Keywords(words) if Self::is_kept(attribute) => words,
+            _ => &[],
+        }
     }
 }
 

@@ -365,7 +365,7 @@ fn addresses(header: &str) -> impl Iterator<Item = String> {
 }
 
 /// A load file may have made an attribute a list, or a text.
-pub(crate) fn only_word(value: &Value) -> Option<&str> {
+fn only_word(value: &Value) -> Option<&str> {
     match value {
         Value::Keyword(word) | Value::Text(word) => Some(word),
         Value::Keywords(words) if words.len() == 1 => Some(&words[0]),

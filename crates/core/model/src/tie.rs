@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DocId, Document, Kin, Schema, Value};
+use crate::{DocId, Document, Kin, Schema};
 
 /// A family whose members may be attached to some document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -15,9 +15,9 @@ pub struct Tie {
 impl Tie {
     /// The attributes that name a document's family or parent, each with its value.
     pub fn families_of(document: &Document) -> impl Iterator<Item = (&str, &str)> {
-        document.attributes.iter().filter_map(|(name, value)| match value {
-            Value::Keyword(word) if Kin::is_of_family(name) => Some((name.as_str(), word.as_str())),
-            _ => None,
+        let named = document.attributes.iter().filter(|it| Kin::is_of_family(it.0));
+        named.flat_map(|(name, value)| {
+            Kin::kept_words(name, value).iter().map(|it| (name.as_str(), it.as_str()))
         })
     }
 
@@ -35,8 +35,8 @@ impl Tie {
     pub fn held_by<'a>(document: &'a Document, schema: &'a Schema) -> impl Iterator<Item = Self> + 'a {
         let id = document.id.as_str();
         schema.attributes.keys().filter(|name| Kin::is_of_family(name)).filter_map(move |name| {
-            let own = match document.attributes.get(name) {
-                Some(Value::Keyword(own)) if !Self::names_parent(name) && !Self::is_placeholder(own) => own,
+            let own = match document.attributes.get(name).and_then(|it| Kin::kept_words(name, it).first()) {
+                Some(own) if !Self::names_parent(name) && !Self::is_placeholder(own) => own,
                 _ => id,
             };
             Some(Self { family: Kin::of(name, own), is_namesake: own == id })

@@ -100,9 +100,12 @@ impl<'a> Purges<'a> {
         if segment.rows.is_upsert(ordinal) {
             return Ok(segment.read_attributes(ordinal)?.attributes.contains_key(by));
         }
-        let kept = schema.attributes.iter().filter(|it| {
-            *it.1 == AttributeKind::Keyword && Kin::is_kept(it.0) || Kin::names_message_id(it.0)
-        });
+        let kept = || schema.attributes.iter().filter(|it| Kin::is_kept(it.0)).map(|it| *it.1);
+        // A list leaves any number of them.
+        if kept().any(|it| matches!(it, AttributeKind::Keywords | AttributeKind::Text)) {
+            return Ok(false);
+        }
+        let kept = kept().filter(|&it| it == AttributeKind::Keyword);
         let kin = segment.row_reader().tombstone(ordinal)?.and_then(|it| it.kin());
         Ok(kin.is_some_and(|it| it.len() == kept.count()))
     }
