@@ -57,7 +57,13 @@ impl Kin {
 
     /// Whether this attribute's name suggests that relatives share its value.
     pub fn is_of_family(attribute: &str) -> bool {
-        attribute.len() <= LONGEST_NAME && KEPT.is_match(attribute)
+        // An import asks this of every cell, and the pattern is slow.
+        let has = |word: &str| {
+            attribute.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+        };
+        attribute.len() <= LONGEST_NAME
+            && ["family", "parent", "att", "group"].into_iter().any(has)
+            && KEPT.is_match(attribute)
     }
 
     pub(crate) fn of_each<'a>(values: impl Iterator<Item = (&'a str, &'a Value)>) -> Vec<Self> {

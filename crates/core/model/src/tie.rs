@@ -34,12 +34,12 @@ impl Tie {
     /// A document with a family of another name is no namesake, since families may be numbered apart from documents.
     pub fn held_by<'a>(document: &'a Document, schema: &'a Schema) -> impl Iterator<Item = Self> + 'a {
         let id = document.id.as_str();
-        schema.attributes.keys().filter(|name| Kin::is_of_family(name)).filter_map(move |name| {
+        schema.attributes.keys().filter(|name| Kin::is_of_family(name)).map(move |name| {
             let own = match document.attributes.get(name).and_then(|it| Kin::kept_words(name, it).first()) {
                 Some(own) if !Self::names_parent(name) && !Self::is_placeholder(own) => own,
                 _ => id,
             };
-            Some(Self { family: Kin::of(name, own), is_namesake: own == id })
+            Self { family: Kin::of(name, own), is_namesake: own == id }
         })
     }
 

@@ -17,7 +17,7 @@ pub fn described(fields: &Fields, record: &Record) -> Vec<(String, MessageBody)>
     let (origin, family) = (record.origin(), record.family());
     let name = MailMessage::MESSAGE_ID;
     let is_stored =
-        Kin::names_message_id(&fields.attribute_of(name)) && !fields.ignored.iter().any(|it| it == name);
+        Kin::names_message_id(fields.attribute_of(name)) && !fields.ignored.iter().any(|it| it == name);
     let id_at = |place: usize| if place == 0 { family.to_string() } else { format!("{family}.{place:04}") };
     let holder_of = |place: &usize| origin.enclosures.holders.get(place).copied();
     let places = successors(Some(place_of(&record.document.id)).filter(|&it| it > 0), holder_of).chain([0]);
