@@ -99,7 +99,7 @@ def test_a_resent_load_gets_every_list_of_its_first_answer_whatever_has_happened
     mail = cluster.client().create_collection("mail", attributes=attributes)
     ids = ["unchanged", "replaced", "overruled", "both", "different", "deleted", "purged", "inserted"]
     records = [OLD | {"id": id} for id in ids]
-    mail.write(it for it in records if it["id"] not in ("different", "inserted"))
+    mail.write(it for it in records if it["id"] not in ("different", "inserted", "replaced", "both"))
     mail.write([{"id": "different"}, OLD | {"id": "replaced", "text": ""}, OLD | {"id": "both", "text": ""}])
     for id in ("overruled", "both", "different"):
         mark(mail, id)
@@ -191,7 +191,7 @@ def test_a_resend_whose_first_answer_was_not_kept_asks_for_no_record_and_says_wh
             "the new version", lambda: send(cluster, cluster.key, "GET /v1/cluster").json()["version"] > 6
         )
         assert loader(cluster, "mail", **LOAD)() == first
-        mail.write([OLD | {"text": "redacted"}])
+        mail.write([OLD | {"attributes": {"privileged": True}}])
         reply = send(cluster, cluster.key, "POST /v1/collections/mail/load", LOAD)
         assert reply.status_code == 409 and f"took effect as write {first['snapshot']}" in reply.text
-        assert mail.document("old").text == "redacted"
+        assert mail.document("old").attributes == {"privileged": True}

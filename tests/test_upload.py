@@ -48,7 +48,7 @@ def test_replacing_with_the_same_frame_keeps_the_marks_in_its_empty_column(empty
     tagged = mark_all(empty)
     assert set(empty.upload(frame, replace=True).overruled) == marked(empty) == tagged
     for text in "corrected", "memo":
-        assert empty.upload(frame.assign(text=text), replace=True).replaced == 2
+        assert empty.upload(frame.assign(text=text), replace=True, override=["text"]).replaced == 2
         assert marked(empty) == tagged and texts(empty) == dict.fromkeys("ab", text)
 
 
