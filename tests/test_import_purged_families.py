@@ -119,7 +119,7 @@ def test_a_message_id_counts_under_each_name_of_its_column(cluster, column, is_e
 @pytest.mark.parametrize(
     "flags",
     [
-        "--kind=from=keywords",
+        "",
         "--rename=sent=on --rename=message_id=theirs",
         "--rename=from=by",
         "--ignore=sent",
@@ -127,12 +127,13 @@ def test_a_message_id_counts_under_each_name_of_its_column(cluster, column, is_e
 )
 def test_purged_mail_stays_out_whatever_has_become_of_its_attributes(cluster, flags, purged):
     first = [form(number, "plain", number, 1, 0) for number in [0, 1]]
-    cases = collection(cluster, mailbox("lay.mbox", first), *flags.split())
+    into = Importer(cluster)
+    into.read("VOL001.csv", "BegBates,From,Text\nA1,a@x.com; b@x.com,Two senders make a list\n")
+    into.read(mailbox("lay.mbox", first), None, "--set=custodian=lay", *flags.split())
+    cases = cluster.client().collection(into.name)
     purge(cases, purged, is_erased=True)
     again = [form(number, it, number > 0, 1, 1) for number in [0, 1, 2] for it in ["plain", "forward"]]
-    cluster.run(
-        "import", cases.name, mailbox("ken.mbox", again), *KEN, *flags.split() * ("--kind" not in flags)
-    )
+    cluster.run("import", cases.name, mailbox("ken.mbox", again), *KEN, *flags.split())
     assert numbers(cases, purged) == [2, 2]
 
 

@@ -563,7 +563,7 @@ def test_dated_requests_that_waited_in_the_network_undo_no_purge(own_cluster):
     requests = [
         ("purge", {"ids": ["a"]}),
         ("write", {"upsert": secret}),
-        ("load", {"documents": secret, "replace": True}),
+        ("load", {"documents": secret, "replace": True, "bring_back": ["purged"]}),
         ("patch", {"filter": {"eq": {"_id": "a"}}, "set": {"note": "secret"}}),
         ("write", {"upsert": [{"id": "never purged"}]}),
     ]

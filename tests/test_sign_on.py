@@ -185,7 +185,9 @@ def test_nobody_uses_a_grant_on_a_document_that_they_have_patched_into_it(junk_f
                 lambda mail: mail.write(delete=["absent", "m1-000"]),
                 lambda mail: mail.write(delete=["m2-000"], if_unchanged_since=mail.describe()["snapshot"]),
                 lambda mail: mail.write([{"id": "m2-001", "text": "forged", "tags": ["junk"]}]),
-                lambda mail: mail.upload([{"id": "m1-000", "text": "forged", "matter": "m1"}], replace=True),
+                lambda mail: mail.upload(
+                    [{"id": "m1-000", "text": "forged", "matter": "m1"}], replace=True, override=["text"]
+                ),
             ]:
                 with pytest.raises(tideline.Forbidden, match="only by your own patch"):
                     change(client.collection("junk"))
