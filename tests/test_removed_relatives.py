@@ -95,7 +95,8 @@ def test_a_key_is_told_of_no_removed_document_that_is_hidden_from_it(cluster, ma
     assert found(key) == [("a", ["b"])]
     mail.write([{"id": "a", "matter": "acme", "privileged": True}])
     mail.purge(["c"])
-    assert (found(key), found(cluster.key)) == ([], [("a", ["b"]), ("c", ["d"])])
+    # The family is named after a, so both of its versions count.
+    assert (found(key), found(cluster.key)) == ([], [("a", ["b"]), ("a", ["b"]), ("c", ["d"])])
 
 
 @pytest.mark.parametrize("how", ["deleted", "purged"])

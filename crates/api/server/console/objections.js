@@ -48,6 +48,7 @@ const KINDS = [
   { key: (it) => ["marked", "marked_relative"].includes(it.cause) && it.value.attribute, show: warningOfMarks, waive: (all) => ({ marks: [{ ...ofMarks(all), holders: distinct(all, "holders") }] }) },
   { key: (it) => it.cause === "maybe_marked" && it.value.attribute, show: warningOfUnknown, waive: (all) => ({ marks: [{ ...ofMarks(all), only_unknown: true }] }) },
   { key: (it) => ["removed_relative", "purged_relative"].includes(it.cause), show: warningOfRemoved, waive: (all) => ({ released: distinct(all, "holders") }) },
+  { key: (it) => it.cause === "withheld_relative" && !it.is_later && !it.negated, show: warningOfUnfound },
   { key: (it) => it.cause === "untraced_purge", show: warningOfUntraced, waive: ([{ holders }]) => ({ unrelated: holders.length < MANY_UNTRACED ? holders : ["*"] }) },
   { key: (it) => it.cause === "withheld" && it.negated && !it.negated.related && toJson(it.negated), show: warningOfNegation, waive: (all) => ({ unwithheld: distinct(all, "ids") }) },
   { key: (it) => it.cause === "filtered_key" && it.withheld_by === undefined, show: warningOfFilter, waive: () => ({ hidden_relatives: true }) },
@@ -133,6 +134,13 @@ function warningOfRemoved(objections, consent, withhold) {
   return warning(`${text} An export stops at any of them, unless you choose:`, choices);
 }
 
+// A search finds a family by its value within the scope. So it misses a parent without that value, and a member in another scope.
+function warningOfUnfound(objections, _consent, withhold) {
+  const ids = distinct(objections, "ids");
+  const text = `This search still finds ${plural(ids.length, "relative")} of withheld documents, such as ${objections[0].holders[0]}.`;
+  return warning(`${text} An export stops until you choose:`, withhold("Withhold those too", "withhold", keyOfMarks({ name: "_id" }, ids)));
+}
+
 function warningOfUntraced(objections, consent) {
   const purged = distinct(objections, "holders");
   const text = `The families of ${plural(purged.length, "purged document")}, such as ${purged[0]}, were not recorded, and so are not withheld.`;
@@ -145,7 +153,7 @@ function warningOfNegation(objections, consent) {
 }
 
 function warningOfFilter(objections, consent) {
-  const text = `A filter hides some documents from you, so ${plural(distinct(objections, "ids").length, "document")} may have a privileged relative that you can't see.`;
+  const text = `Your access hides some documents from you, so ${plural(distinct(objections, "ids").length, "document")} may have a privileged relative that you can't see.`;
   return warning(`${text} Ask someone who sees all documents to export, or choose:`, [consent("Export without checking hidden relatives")]);
 }
 

@@ -1,4 +1,4 @@
-//! Runs the two rounds of a [`Hearing`] at one snapshot, the newest.
+//! Runs the rounds of a [`Hearing`] at one snapshot, the newest.
 
 use std::collections::BTreeMap;
 
@@ -36,21 +36,22 @@ impl Coordinator<'_> {
         let (seen, held) = self.sightings::<Vec<Sightings>>(query, parts.into_iter().collect()).await?;
         let hear_documents = async move {
             let outcome = hearing.hear_documents(seen.concat()).await;
-            outcome.map(|()| (hearing.about_relatives(), hearing))
+            outcome.map(|()| (hearing.inquiries(), hearing))
         };
-        let (query, mut hearing) = in_turns(env, hear_documents).await?;
+        let (inquiries, mut hearing) = in_turns(env, hear_documents).await?;
         drop(held);
-        let (relatives, _held) = match query {
-            Some(query) => self.sightings::<Relatives>(query, self.every_shard().collect()).await?,
-            None => Default::default(),
-        };
-        let hear_relatives = async move {
-            for of_one_shard in relatives {
-                hearing.hear_relatives(of_one_shard).await?;
-            }
-            hearing.finish().await
-        };
-        in_turns(env, hear_relatives).await
+        for inquiry in inquiries {
+            let query = hearing.about_relatives(&inquiry);
+            let (relatives, _held) = self.sightings::<Relatives>(query, self.every_shard().collect()).await?;
+            let hear_relatives = async move {
+                for of_one_shard in relatives {
+                    hearing.hear_relatives(&inquiry, of_one_shard).await?;
+                }
+                Result::<_>::Ok(hearing)
+            };
+            hearing = in_turns(env, hear_relatives).await?;
+        }
+        in_turns(env, hearing.finish()).await
     }
 
     async fn sightings<T: DeserializeOwned + Send + 'static>(

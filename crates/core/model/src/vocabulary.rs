@@ -148,6 +148,20 @@ pub fn is_family(name: &str, schema: &Schema) -> bool {
     schema.attributes.get(name) == Some(&AttributeKind::Keyword) && has_trait(name, "family")
 }
 
+/// Likewise of a list, as one cell with a semicolon makes of a column. A document is in the family of each of its values.
+pub fn lists_families(name: &str, schema: &Schema) -> bool {
+    schema.attributes.get(name) == Some(&AttributeKind::Keywords) && has_trait(name, "family")
+}
+
+/// Whether the document with this id belongs to a family that is named after it, if there is one. It does if it has no
+/// value of its own there, or if that only names its own parent. A number counts only where the values are ids.
+pub fn may_head_family(id: &str, by: &str, has_value: bool) -> bool {
+    let mentions =
+        |word: &str| by.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()));
+    !id.is_empty()
+        && (mentions("parent") || !has_value && (!is_bare_number(id) || mentions("att") || mentions("beg")))
+}
+
 /// Whether the attribute groups messages, of which one may be privileged and the next not.
 pub fn is_thread(name: &str) -> bool {
     has_trait(name, "thread")

@@ -14,7 +14,9 @@ use tideline_model::objections::{
     Cause, Ground, Leaving, MarkWaiver, Named, Objections, Parties, Relatives, Waivers, Withholding,
     keeps_back, negations_in,
 };
-use tideline_model::vocabulary::{families_named_after, flag, is_bare_number, is_family, texts};
+use tideline_model::vocabulary::{
+    families_named_after, flag, is_bare_number, is_family, lists_families, texts,
+};
 use tideline_model::{
     AccessFilter, AttributeKind, DocId, Error, Filter, Grant, Hit, Kin, Result, Schema, Scope, Value, Version,
 };
@@ -105,7 +107,11 @@ impl Question {
             Filter::Related(related) => Some(related.by.clone()),
             _ => None,
         });
-        let named = schema.attributes.keys().filter(|name| is_family(name, schema)).cloned();
+        let named = schema
+            .attributes
+            .keys()
+            .filter(|name| is_family(name, schema) || lists_families(name, schema))
+            .cloned();
         let families =
             named.chain(request.families).chain(brought).filter(|it| !request.not_families.contains(it));
         let mut tested = grant.access_filter.iter().flat_map(|it| it.filter().own_attributes());

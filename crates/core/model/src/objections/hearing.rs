@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::sightings::ENTRY_BYTES;
+use super::ties::Ties;
 use super::{
-    Cause, Family, Ground, Leaving, Mark, MarkWaiver, Objections, Relatives, Sighting, Sightings,
-    SightingsQuery, When, Withholding,
+    Bond, Cause, Family, Fate, Ground, Leaving, Mark, MarkWaiver, Objections, Relatives, ScopedFamily,
+    Sighting, Sightings, SightingsQuery, When, Withholding,
 };
 use crate::vocabulary::{Verdict, claims_redaction};
-use crate::{DocId, Document, Held, Pacer, Result, Schema, Snapshot, Value};
+use crate::{DocId, Document, Held, Pacer, Result, Schema, Scope, Snapshot, Value};
 
 /// The effort of adding one entry to a set, in the units of [`Pacer::spend`].
 const ENTRY_EFFORT: usize = 300;
@@ -23,11 +24,21 @@ pub struct Hearing {
     query: SightingsQuery,
     pace: Pacer,
     held: Held,
-    /// The leaving members of each family.
-    members: BTreeMap<Family, BTreeSet<DocId>>,
+    members: Ties,
     /// The relatives that object to each family.
-    against: BTreeMap<(Ground, Family), BTreeSet<DocId>>,
+    against: BTreeMap<(Ground, ScopedFamily, Fate), BTreeSet<DocId>>,
+    /// The scopes that have untraced purges, and those documents.
+    untraced: (BTreeSet<Option<Value>>, BTreeSet<DocId>),
     objections: Objections,
+}
+
+/// Some families of one scope, about which every shard is asked.
+pub struct Inquiry {
+    scope: Option<Value>,
+    /// Whether only ids suggest these families. They are sought apart, since such a name traces no purge, and an untraced
+    /// purge is no reason to doubt every loose file.
+    is_presumed: bool,
+    sought: BTreeMap<String, BTreeSet<String>>,
 }
 
 impl Hearing {
@@ -50,27 +61,46 @@ impl Hearing {
             tests: leaving.withheld.iter().map(|it| it.test.clone()).collect(),
             sought: None,
         };
-        let (members, against, objections) = Default::default();
-        Self { leaving, query, held: pace.room.held(), pace, members, against, objections }
+        let (members, against, untraced, objections) = Default::default();
+        Self { leaving, query, held: pace.room.held(), pace, members, against, untraced, objections }
     }
 
     pub fn about_documents(&self) -> (SightingsQuery, &BTreeSet<DocId>) {
         (self.query.clone(), &self.leaving.ids)
     }
 
-    /// It is `None` if none of the documents has a family.
-    pub fn about_relatives(&self) -> Option<SightingsQuery> {
-        let mut sought = BTreeMap::<_, BTreeSet<_>>::new();
-        for (by, family) in self.members.keys().cloned() {
-            sought.entry(by).or_default().insert(family);
+    pub fn inquiries(&self) -> Vec<Inquiry> {
+        let mut all = BTreeMap::<_, BTreeMap<_, BTreeSet<_>>>::new();
+        for (ScopedFamily { scope, family: (by, family) }, members) in self.members.iter() {
+            let sought = all.entry((scope, members.values().all(|it| it.is_presumed))).or_default();
+            sought.entry(by.clone()).or_default().insert(family.clone());
         }
-        (!sought.is_empty()).then(|| SightingsQuery { sought: Some(sought), ..self.query.clone() })
+        let inquiry = |((scope, is_presumed), sought): ((&Option<_>, _), _)| Inquiry {
+            scope: scope.clone(),
+            is_presumed,
+            sought,
+        };
+        all.into_iter().map(inquiry).collect()
+    }
+
+    pub fn about_relatives(&self, inquiry: &Inquiry) -> SightingsQuery {
+        let scope = self.query.schema.cluster_by.clone().zip(inquiry.scope.clone());
+        SightingsQuery {
+            scope: scope.map(|(attribute, value)| Scope { attribute, value }),
+            sought: Some(inquiry.sought.clone()),
+            ..self.query.clone()
+        }
+    }
+
+    /// Without a scope, families reach across all.
+    fn placed(&self, tie: ScopedFamily) -> ScopedFamily {
+        ScopedFamily { scope: tie.scope.filter(|_| self.leaving.scope.is_some()), ..tie }
     }
 
     /// `seen` may lack ids of which nothing was seen.
     pub async fn hear_documents(&mut self, seen: Vec<Sightings>) -> Result<()> {
-        let mut unseen = self.leaving.ids.clone();
-        for Sightings { id, all, is_hidden_since } in seen {
+        let (mut unseen, mut moved_in) = (self.leaving.ids.clone(), BTreeSet::new());
+        for Sightings { id, all, is_hidden_since, has_hidden_past, ties } in seen {
             if is_hidden_since || !all.iter().any(|it| it.when == When::Shown) {
                 continue;
             }
@@ -87,11 +117,18 @@ impl Hearing {
                 {
                     self.object(ground, [&id], [&id]).await?;
                 }
-                for family in sighting.families {
-                    self.held.add(3 * (ENTRY_BYTES + family.0.len() + family.1.len()) + id.as_str().len())?;
-                    self.members.entry(family).or_default().insert(id.clone());
-                }
             }
+            for (tie, bond) in ties {
+                self.pace.spend(ENTRY_EFFORT).await;
+                self.held.add(4 * tie.bytes() + 2 * id.as_str().len())?;
+                if has_hidden_past && self.query.families[&tie.family.0] {
+                    moved_in.insert(id.clone());
+                }
+                self.members.add(self.placed(tie), &id, bond);
+            }
+        }
+        if !moved_in.is_empty() && !self.leaving.is_filtered && !self.leaving.waivers.hidden_relatives {
+            self.object(Ground::new(Cause::FilteredKey), &moved_in, &moved_in).await?;
         }
         if !unseen.is_empty() {
             self.object(Ground::new(Cause::Unseen), &unseen, &unseen).await?;
@@ -136,7 +173,7 @@ impl Hearing {
     async fn hear_filter(&mut self) -> Result<()> {
         let Leaving { withheld, waivers, is_filtered, .. } = &self.leaving;
         let withheld_by = withheld.iter().find(|it| it.open_family().is_some()).map(|it| it.source);
-        let ids = self.members_for_purges();
+        let ids = self.members_for_purges(|_, _| true);
         if *is_filtered && (withheld_by.is_some() || !waivers.hidden_relatives && !ids.is_empty()) {
             self.object(Ground { withheld_by, ..Ground::new(Cause::FilteredKey) }, &ids, []).await?;
         }
@@ -144,25 +181,25 @@ impl Hearing {
     }
 
     /// The leaving documents whose families a member would keep back of which nothing is known.
-    fn members_for_purges(&self) -> BTreeSet<DocId> {
-        self.members
-            .iter()
-            .filter(|((by, _), _)| self.query.families[by])
-            .flat_map(|it| it.1)
-            .cloned()
-            .collect()
+    fn members_for_purges(&self, is_wanted: impl Fn(&ScopedFamily, &Bond) -> bool) -> BTreeSet<DocId> {
+        let families = self.members.iter().filter(|(tie, _)| self.query.families[&tie.family.0]);
+        let members = families.flat_map(|(tie, all)| all.iter().map(move |(id, bond)| (tie, id, bond)));
+        members.filter(|(tie, _, bond)| is_wanted(tie, bond)).map(|it| it.1.clone()).collect()
     }
 
-    pub async fn hear_relatives(&mut self, Relatives { members, purged, untraced }: Relatives) -> Result<()> {
+    pub async fn hear_relatives(&mut self, inquiry: &Inquiry, relatives: Relatives) -> Result<()> {
+        let Relatives { members, purged, purges, untraced } = relatives;
         for member in members {
-            self.hear_member(member).await?;
+            self.hear_member(inquiry, member).await?;
         }
         for (family, id) in purged {
             if !self.leaving.waivers.released.has(&id) {
-                self.accuse(self.unknown_relative(&family), &family, &id).await?;
+                let fate =
+                    Fate { end: Some(purges.get(&id).copied().unwrap_or(Snapshot(0))), ..Fate::default() };
+                self.accuse(self.unknown_relative(&family), (inquiry, &family), &fate, &id).await?;
             }
         }
-        self.hear_untraced(untraced).await
+        if inquiry.is_presumed { Ok(()) } else { self.hear_untraced(inquiry, untraced) }
     }
 
     /// A relative whose marks can't be seen counts as marked.
@@ -172,45 +209,42 @@ impl Hearing {
         Ground { value, withheld_by: withholding.map(|it| it.source), ..Ground::new(Cause::PurgedRelative) }
     }
 
-    async fn hear_untraced(&mut self, mut untraced: BTreeSet<DocId>) -> Result<()> {
+    fn hear_untraced(&mut self, inquiry: &Inquiry, mut untraced: BTreeSet<DocId>) -> Result<()> {
         let (released, unrelated) = (&self.leaving.waivers.released, &self.leaving.waivers.unrelated);
         // A list that may be short is waived only as a whole.
         let may_be_short =
             untraced.len() >= Relatives::MANY_UNTRACED && !released.has_all() && !unrelated.has_all();
         untraced.retain(|id| may_be_short || !released.has(id) && !unrelated.has(id));
         if !untraced.is_empty() {
-            let ground = Ground::new(Cause::UntracedPurge);
-            let ids = if self.objections.contains_key(&ground) {
-                BTreeSet::new()
-            } else {
-                self.members_for_purges()
-            };
-            self.object(ground, &ids, &untraced).await?;
+            self.held.add(untraced.iter().map(|id| ENTRY_BYTES + id.as_str().len()).sum())?;
+            self.untraced.0.insert(inquiry.scope.clone());
+            self.untraced.1.extend(untraced);
         }
         Ok(())
     }
 
     /// A document that a snapshot shows in a family stays its member, whatever becomes of it.
-    async fn hear_member(&mut self, Sightings { id, all, is_hidden_since }: Sightings) -> Result<()> {
+    async fn hear_member(&mut self, inquiry: &Inquiry, member: Sightings) -> Result<()> {
+        let Sightings { id, all, is_hidden_since, .. } = member;
+        let is_sought = |(by, family): &Family| inquiry.sought.get(by).is_some_and(|it| it.contains(family));
         let shown = all.iter().filter(|it| it.when == When::Shown).flat_map(|it| &it.families);
-        let lasting = BTreeSet::from_iter(shown.filter(|&it| self.members.contains_key(it)).cloned());
+        let lasting = BTreeSet::from_iter(shown.filter(|it| is_sought(it)).cloned());
         let (is_released, mut known) = (self.leaving.waivers.released.has(&id), BTreeMap::new());
         for sighting in all.iter().filter(|it| !(it.has_ended && is_released)) {
             let marks = self.counting_marks(&id, sighting).await?;
-            let own =
-                BTreeSet::from_iter(sighting.families.iter().filter(|&it| self.members.contains_key(it)));
+            let own = BTreeSet::from_iter(sighting.families.iter().filter(|it| is_sought(it)));
             for family in own.into_iter().chain(lasting.iter().filter(|_| sighting.when == When::Later)) {
                 for ground in self.relatives_grounds(sighting, &marks, family) {
-                    if is_new(known.entry(family).or_default(), &ground) {
-                        self.accuse(ground, family, &id).await?;
+                    if is_new(known.entry((family, &sighting.fate)).or_default(), &ground) {
+                        self.accuse(ground, (inquiry, family), &sighting.fate, &id).await?;
                     }
                 }
             }
         }
         if is_hidden_since && !is_released && !self.leaving.waivers.later_writes {
             for family in &lasting {
-                self.accuse(Ground { is_later: true, ..Ground::new(Cause::UnseenRelative) }, family, &id)
-                    .await?;
+                let ground = Ground { is_later: true, ..Ground::new(Cause::UnseenRelative) };
+                self.accuse(ground, (inquiry, family), &Fate::default(), &id).await?;
             }
         }
         Ok(())
@@ -266,13 +300,22 @@ impl Hearing {
         waivers.privilege || waivers.marks.iter().any(fits)
     }
 
-    /// A document is not its own relative, so what was written in a removed one's place is judged by itself.
-    async fn accuse(&mut self, ground: Ground, family: &Family, holder: &DocId) -> Result<()> {
-        if self.members.get(family).is_some_and(|members| members.iter().any(|id| id != holder)) {
-            self.pace.spend(ENTRY_EFFORT).await;
-            self.held.add(ground.bytes() + family.0.len() + family.1.len() + holder.as_str().len())?;
-            self.against.entry((ground, family.clone())).or_default().insert(holder.clone());
-        }
+    async fn accuse(
+        &mut self,
+        ground: Ground,
+        (inquiry, family): (&Inquiry, &Family),
+        fate: &Fate,
+        holder: &DocId,
+    ) -> Result<()> {
+        let tie = ScopedFamily { scope: inquiry.scope.clone(), family: family.clone() };
+        let carried_to = Vec::from_iter(fate.carried_to.iter().map(|it| self.placed(it.clone())));
+        let ties_bytes = carried_to.iter().chain([&tie]).map(ScopedFamily::bytes).sum::<usize>();
+        self.pace.spend(ENTRY_EFFORT).await;
+        self.held.add(ground.bytes() + ties_bytes + holder.as_str().len())?;
+        self.against
+            .entry((ground, tie, Fate { carried_to, end: fate.end }))
+            .or_default()
+            .insert(holder.clone());
         Ok(())
     }
 
@@ -291,8 +334,9 @@ impl Hearing {
         {
             for id in new {
                 self.pace.spend(ENTRY_EFFORT).await;
-                self.held.add(ENTRY_BYTES + id.as_str().len())?;
-                set.insert(id.clone());
+                if set.insert(id.clone()) {
+                    self.held.add(ENTRY_BYTES + id.as_str().len())?;
+                }
             }
         }
         Ok(())
@@ -300,10 +344,18 @@ impl Hearing {
 
     /// Also returns the memory that is reserved for them.
     pub async fn finish(mut self) -> Result<(Objections, Held)> {
+        let (scopes, untraced) = std::mem::take(&mut self.untraced);
+        if !untraced.is_empty() {
+            let ids = self.members_for_purges(|tie, bond| !bond.is_presumed && scopes.contains(&tie.scope));
+            self.object(Ground::new(Cause::UntracedPurge), &ids, &untraced).await?;
+        }
         let members = std::mem::take(&mut self.members);
-        for ((ground, family), holders) in std::mem::take(&mut self.against) {
-            let ids = members[&family].iter().filter(|&id| holders.iter().any(|holder| holder != id));
-            self.object(ground, Vec::from_iter(ids), &holders).await?;
+        for ((ground, tie, fate), holders) in std::mem::take(&mut self.against) {
+            self.pace.spend(ENTRY_EFFORT * members.len_of(&tie)).await;
+            let (ids, holders) = members.accused(&tie, &fate, &holders);
+            if !ids.is_empty() {
+                self.object(ground, ids, holders).await?;
+            }
         }
         Ok((self.objections, self.held))
     }

@@ -7,6 +7,7 @@
 mod hearing;
 mod negations;
 mod sightings;
+mod ties;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::hearing::Hearing;
 pub use self::negations::{excluded_by, keeps_back, negations_in};
 pub use self::sightings::{Family, Mark, Relatives, Sighting, Sightings, SightingsQuery, When};
+pub use self::ties::{Bond, Fate, ScopedFamily};
 use crate::{AccessFilter, DocId, Filter, Scope, Snapshot, Value};
 
 /// Documents that are about to be handed over, and what the user has decided. All of it is validated.
@@ -102,6 +104,7 @@ pub enum Cause {
     PurgedRelative,
     /// Documents have been purged without a record of these families.
     UntracedPurge,
+    /// The caller's filter may hide a relative, or its scopes one that the holders have left behind.
     FilteredKey,
     /// Families are to be withheld, but the attributes that are taken for them don't hold them.
     NoFamilies,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::{Bond, Fate, ScopedFamily};
 use crate::vocabulary::{Verdict, texts};
 use crate::{AccessFilter, DocId, Filter, Schema, Scope, Snapshot, Value};
 
@@ -38,6 +39,10 @@ pub struct Sightings {
     pub all: BTreeSet<Sighting>,
     /// Whether it has had a version since the first snapshot that the caller may not see.
     pub is_hidden_since: bool,
+    /// Whether it had such a version before that snapshot.
+    pub has_hidden_past: bool,
+    /// Only a leaving document has these.
+    pub ties: Vec<(ScopedFamily, Bond)>,
 }
 
 /// One state of a document.
@@ -55,6 +60,7 @@ pub struct Sighting {
     pub marks: Vec<Mark>,
     /// The places of the tests that it passes.
     pub passed: Vec<usize>,
+    pub fate: Fate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,6 +86,8 @@ pub struct Relatives {
     /// Their marks are only those that surely mean privilege. Ids that can object to nothing may be left out.
     pub members: Vec<Sightings>,
     pub purged: BTreeSet<(Family, DocId)>,
+    /// The first write that purged each of those.
+    pub purges: BTreeMap<DocId, Snapshot>,
     /// The first purged documents that may have been in any of the families.
     pub untraced: BTreeSet<DocId>,
 }
@@ -110,7 +118,8 @@ impl Sighting {
     pub fn bytes(&self) -> usize {
         let families = self.families.iter().map(|(by, family)| by.len() + family.len());
         let marks = self.marks.iter().map(|mark| mark.attribute.len() + mark.value.bytes());
-        2 * ENTRY_BYTES + families.chain(marks).map(|bytes| ENTRY_BYTES + bytes).sum::<usize>()
+        let ties = self.fate.carried_to.iter().map(ScopedFamily::bytes);
+        2 * ENTRY_BYTES + families.chain(marks).chain(ties).map(|bytes| ENTRY_BYTES + bytes).sum::<usize>()
     }
 }
 

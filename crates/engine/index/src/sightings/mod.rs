@@ -6,8 +6,10 @@ mod relatives;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_model::objections::{Family, Mark, Sighting, Sightings, SightingsQuery, When};
-use tideline_model::vocabulary::{Judge, Verdict};
+use tideline_model::objections::{
+    Bond, Family, Fate, Mark, ScopedFamily, Sighting, Sightings, SightingsQuery, When,
+};
+use tideline_model::vocabulary::{Judge, Verdict, may_head_family};
 use tideline_model::{DocId, Document, Held, Pacer, Result, Snapshot, ValidatedAccessFilter, Value};
 
 use crate::View;
@@ -21,6 +23,8 @@ const CHANGE_BYTES: usize = 96;
 /// The verdicts on so many short values are remembered, since most documents have the same few.
 const KNOWN_VALUES: usize = 1024;
 const SHORT_BYTES: usize = 64;
+/// A family that a patch replaced before so many others counts as if it had lasted until those.
+const MOST_PATCHES_UNDONE: usize = 16;
 
 #[derive(Clone, Copy)]
 struct Version {
@@ -35,6 +39,8 @@ struct State {
     document: Document,
     /// A snapshot that has these patches.
     at: Snapshot,
+    /// The write that had last changed it.
+    since: Snapshot,
     is_shown: bool,
 }
 
@@ -88,12 +94,13 @@ impl<'a> Walk<'a> {
     /// Goes from the newest version back, since one that a filter hides also hides all before it.
     async fn add(&mut self, id: &DocId, pace: &mut Pacer) -> Result<()> {
         let (versions, _held) = self.versions(id, pace).await?;
-        let (query, mut is_hidden_since) = (self.query, false);
+        let (query, mut is_hidden_since, mut has_hidden_past) = (self.query, false, false);
+        let mut ties = BTreeMap::new();
         let (mut successor, mut is_successor_hidden) = (None::<(Version, Document)>, false);
         let newest = versions.iter().rfind(|it| it.begin <= query.through).copied();
         for &version in versions.iter().rev() {
             let is_earlier = version.end.is_some_and(|end| end <= query.snapshots[0]);
-            if is_earlier && query.sought.is_none() {
+            if is_earlier && query.families.is_empty() {
                 break;
             }
             pace.spend(READ_EFFORT).await;
@@ -106,24 +113,87 @@ impl<'a> Walk<'a> {
                     break;
                 }
                 is_hidden_since |= !is_earlier;
+                has_hidden_past |= is_earlier;
             } else if version.begin <= query.through {
                 let states = self.states(version, &written, pace).await?;
                 let next = successor.as_ref().filter(|(next, _)| version.end == Some(next.begin));
                 if let Some(next) = next {
                     self.draft_departure(&states[0].document, next, is_successor_hidden, pace).await?;
                 }
+                if query.sought.is_none() {
+                    self.add_ties(&mut ties, (version, &written), &states, pace).await?;
+                }
                 for state in states {
-                    let is_recoded =
-                        is_earlier && self.is_recoded(version, &state.document, next, pace).await?;
-                    if !is_recoded && self.allows(&state.document, pace).await? {
-                        self.draft(version, newest, state, is_earlier, pace).await?;
+                    let fate = match is_earlier {
+                        true => self.fate(version, &state.document, next, is_successor_hidden, pace).await?,
+                        false => Some(Fate {
+                            end: version.end.filter(|&it| it <= query.through),
+                            ..Fate::default()
+                        }),
+                    };
+                    if let Some(fate) = fate
+                        && self.allows(&state.document, pace).await?
+                    {
+                        self.draft((version, fate), newest, state, is_earlier, pace).await?;
                     }
                 }
             }
             (successor, is_successor_hidden) = (Some((version, written)), is_hidden);
         }
         self.held.add(size_of::<Sightings>() + id.as_str().len())?;
-        self.walked.push(Sightings { id: id.clone(), all: BTreeSet::new(), is_hidden_since });
+        // A family that it has kept through a move lasts in each of its scopes.
+        let mut latest = BTreeMap::new();
+        for (tie, bond) in &ties {
+            latest.entry(&tie.family).or_insert(*bond).join(*bond);
+        }
+        let ties = ties.keys().map(|tie| (tie.clone(), latest[&tie.family])).collect();
+        self.walked.push(Sightings {
+            id: id.clone(),
+            all: BTreeSet::new(),
+            is_hidden_since,
+            has_hidden_past,
+            ties,
+        });
+        Ok(())
+    }
+
+    /// Notes a leaving version's families, also those that patches had replaced before its first state.
+    async fn add_ties(
+        &mut self,
+        ties: &mut BTreeMap<ScopedFamily, Bond>,
+        (version, written): (Version, &Document),
+        states: &[State],
+        pace: &mut Pacer,
+    ) -> Result<()> {
+        let (own, mut before) = (families_of(written, self.query), Vec::new());
+        let Some(State { document: oldest, since, .. }) = states.last() else { return Ok(()) };
+        let (mut since, mut is_refiled) = (*since, families_of(oldest, self.query) != own);
+        while is_refiled {
+            pace.spend(READ_EFFORT).await;
+            let at = if before.len() < MOST_PATCHES_UNDONE { Snapshot(since.0 - 1) } else { version.begin };
+            let (document, earlier) = match at > version.begin {
+                true => self.patched(version, written, at)?,
+                false => (written.clone(), version.begin),
+            };
+            is_refiled = families_of(&document, self.query) != own;
+            before.push((document, Some(since)));
+            since = earlier;
+        }
+        let all = states.iter().map(|it| (&it.document, version.end));
+        for (document, end) in all.chain(before.iter().map(|it| (&it.0, it.1))) {
+            let until = end.filter(|&it| it <= self.query.snapshots[0]).unwrap_or(Bond::LASTING);
+            if !self.allows(document, pace).await? {
+                continue;
+            }
+            for tie in ties_of(document, self.query) {
+                let values = document.attributes.get(&tie.family.0).map_or(&[][..], words);
+                let bond = Bond { until, is_presumed: !values.contains(&tie.family.1) };
+                if !ties.contains_key(&tie) {
+                    self.held.add(2 * tie.bytes())?;
+                }
+                ties.entry(tie).or_insert(bond).join(bond);
+            }
+        }
         Ok(())
     }
 
@@ -176,30 +246,37 @@ impl<'a> Walk<'a> {
             pace.spend(READ_EFFORT).await;
             let (document, since) = self.patched(version, written, at)?;
             let earlier = &showing[..showing.partition_point(|&it| it < since.min(at))];
-            states.push(State { document, at, is_shown: earlier.len() < showing.len() });
+            states.push(State { document, at, since, is_shown: earlier.len() < showing.len() });
             (showing, next) = (earlier, earlier.last().copied());
         }
         Ok(states)
     }
 
-    /// Whether the next version has the same text, scope and families. It is then the same document with other coding,
-    /// as after a patch. Any other may be a slip sheet. Without a text to go by, it must also drop no attribute.
-    async fn is_recoded(
+    /// What became of a relative's version that was gone by the first snapshot. It is `None` if the version doesn't count.
+    ///
+    /// That is so if the next has the same text, scope and families. It is then the same document with other coding, as
+    /// after a patch. One with another text may be a slip sheet. Without a text to go by, it must also drop no attribute.
+    async fn fate(
         &self,
         version: Version,
         last: &Document,
         successor: Option<&(Version, Document)>,
+        is_successor_hidden: bool,
         pace: &mut Pacer,
-    ) -> Result<bool> {
-        let Some((next, written)) = successor else {
-            return Ok(false);
-        };
-        let mut names = self.query.families.keys().chain(&self.query.schema.cluster_by);
-        if names.any(|name| last.attributes.get(name) != written.attributes.get(name)) {
-            return Ok(false);
+    ) -> Result<Option<Fate>> {
+        let (query, removed) = (self.query, Fate { end: version.end, ..Fate::default() });
+        if !families_in_scope(last, query).iter().any(|family| query.seeks(family)) {
+            return Ok(None);
         }
+        let Some((next, written)) = successor else { return Ok(Some(removed)) };
         let drops_nothing = last.attributes.keys().all(|name| written.attributes.contains_key(name));
-        Ok(self.shared_text_bytes(version, *next, pace).await?.is_some_and(|it| it > 0 || drops_nothing))
+        if !self.shared_text_bytes(version, *next, pace).await?.is_some_and(|it| it > 0 || drops_nothing) {
+            return Ok(Some(removed));
+        }
+        let mut names = query.families.keys().chain(&query.schema.cluster_by);
+        let is_recoded = names.all(|name| last.attributes.get(name) == written.attributes.get(name));
+        let carried_to = if is_successor_hidden { Vec::new() } else { ties_of(written, query) };
+        Ok((!is_recoded).then_some(Fate { carried_to, ..removed }))
     }
 
     /// It is `None` if their texts differ.
@@ -242,26 +319,36 @@ impl<'a> Walk<'a> {
             return Ok(());
         }
         let (when, passed) = (When::Earlier, Vec::new());
+        let fate = Fate {
+            carried_to: if is_seen { ties_of(written, query) } else { Vec::new() },
+            end: Some(next.begin),
+        };
         self.keep(
             *next,
             next.begin,
-            Sighting { when, has_ended: true, is_rewritten: false, has_left_sight, families, marks, passed },
+            Sighting {
+                when,
+                has_ended: true,
+                is_rewritten: false,
+                has_left_sight,
+                families,
+                marks,
+                passed,
+                fate,
+            },
         )
     }
 
     async fn draft(
         &mut self,
-        version: Version,
+        (version, fate): (Version, Fate),
         newest: Option<Version>,
         state: State,
         is_earlier: bool,
         pace: &mut Pacer,
     ) -> Result<()> {
-        let (query, State { document, at, is_shown }) = (self.query, state);
+        let (query, State { document, at, is_shown, .. }) = (self.query, state);
         let families = families_in_scope(&document, query);
-        if is_earlier && !families.iter().any(|family| query.seeks(family)) {
-            return Ok(());
-        }
         let when = match is_shown && is_in_scope(&document, query) {
             true => When::Shown,
             false if is_earlier => When::Earlier,
@@ -285,6 +372,7 @@ impl<'a> Walk<'a> {
                 families,
                 marks,
                 passed: Vec::new(),
+                fate,
             },
         )
     }
@@ -332,8 +420,17 @@ impl<'a> Walk<'a> {
                 passed.for_each(|draft| draft.sighting.passed.push(index));
             }
         }
-        for Draft { owner, sighting, .. } in self.drafts {
+        // Of the sightings that differ only in their ends, the first to end counts against the most.
+        let mut ends = BTreeMap::new();
+        for Draft { owner, mut sighting, .. } in self.drafts {
             pace.spend(sighting.bytes()).await;
+            let end = sighting.fate.end.take();
+            let first = ends.entry((owner, sighting)).or_insert(end);
+            *first = end.min(*first);
+        }
+        for ((owner, mut sighting), end) in ends {
+            pace.spend(sighting.bytes()).await;
+            sighting.fate.end = end;
             self.walked[owner].all.insert(sighting);
         }
         self.walked.retain(|it| !it.all.is_empty());
@@ -357,10 +454,31 @@ fn families_in_scope(document: &Document, query: &SightingsQuery) -> Vec<Family>
     if is_in_scope(document, query) { families_of(document, query) } else { Vec::new() }
 }
 
+/// A parent often lacks the value that its attachments have, which is its id.
 fn families_of(document: &Document, query: &SightingsQuery) -> Vec<Family> {
-    let family = |by: &String| match document.attributes.get(by) {
-        Some(Value::Keyword(family)) => Some((by.clone(), family.clone())),
-        _ => None,
-    };
-    query.families.keys().filter_map(family).collect()
+    let (id, mut families) = (document.id.as_str(), Vec::new());
+    for by in query.families.keys() {
+        let own = document.attributes.get(by).map_or(&[][..], words);
+        families.extend(own.iter().map(|family| (by.clone(), family.clone())));
+        if may_head_family(id, by, !own.is_empty()) && !own.iter().any(|it| it == id) {
+            families.push((by.clone(), id.to_owned()));
+        }
+    }
+    families
+}
+
+fn ties_of(document: &Document, query: &SightingsQuery) -> Vec<ScopedFamily> {
+    let scope = query.schema.cluster_by.as_ref().and_then(|name| document.attributes.get(name));
+    families_of(document, query)
+        .into_iter()
+        .map(|family| ScopedFamily { scope: scope.cloned(), family })
+        .collect()
+}
+
+fn words(value: &Value) -> &[String] {
+    match value {
+        Value::Keyword(word) => std::slice::from_ref(word),
+        Value::Keywords(words) => words,
+        _ => &[],
+    }
 }

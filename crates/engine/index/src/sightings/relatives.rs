@@ -1,24 +1,23 @@
-//! Finds the members of some families by their columns, in every version. No other id's history is read.
+//! Finds the members of some families by their columns and ids, in every version. No other id's history is read.
 
 use std::collections::BTreeSet;
 
 use tideline_model::objections::{Relatives, Sightings, SightingsQuery};
+use tideline_model::vocabulary::may_head_family;
 use tideline_model::{DocId, Filter, Pacer, Result, Snapshot, Value};
 use tideline_postings::DocSet;
 
 use super::purged::Purges;
 use super::{CHANGE_BYTES, Walk};
 use crate::hidden::LOOK_UP_EFFORT;
+use crate::segment::Kind;
 use crate::{View, purge};
 
 impl View {
     pub async fn relatives(&self, query: &SightingsQuery, pace: &mut Pacer) -> Result<Relatives> {
         let (mut walk, mut purges) = (Walk::new(self, query, pace)?, Purges::new(self, query, pace)?);
         let any_family =
-            Filter::Or(Vec::from_iter(query.sought.iter().flatten().map(|(by, families)| Filter::In {
-                attribute: by.clone(),
-                values: families.iter().cloned().map(Value::Keyword).collect(),
-            })));
+            Filter::Or(query.sought.iter().flatten().flat_map(|(by, all)| members_of(by, all)).collect());
         let mut ids = BTreeSet::new();
         for (place, segment) in (0..).zip(self.all_segments()) {
             let candidates = walk.candidates(place, &any_family, pace).await?;
@@ -39,8 +38,28 @@ impl View {
         }
         let mut members = walk.finish(pace).await?;
         members.retain(can_object);
-        Ok(Relatives { members, ..purges.finish(pace).await? })
+        let mut found = Relatives { members, ..purges.finish(pace).await? };
+        for (_, id) in &found.purged {
+            pace.spend(LOOK_UP_EFFORT * self.all_segments().len()).await;
+            let all = purge::changes_to(self.all_segments(), id.as_str(), &[Kind::Purge], Snapshot(0))?;
+            found.purges.extend(all.iter().map(|it| it.0).min().map(|first| (id.clone(), first)));
+        }
+        Ok(found)
     }
+}
+
+/// Filters for the documents that have one of these values, or after which one is named.
+fn members_of(by: &str, families: &BTreeSet<String>) -> [Filter; 3] {
+    let among = |attribute: &str, is_wanted: &dyn Fn(&str) -> bool| Filter::In {
+        attribute: attribute.to_owned(),
+        values: families.iter().filter(|it| is_wanted(it)).cloned().map(Value::Keyword).collect(),
+    };
+    let is_blank = Filter::Not(Filter::Exists(by.to_owned()).into());
+    [
+        among(by, &|_| true),
+        Filter::And(vec![is_blank, among(Filter::ID, &|id| may_head_family(id, by, false))]),
+        among(Filter::ID, &|id| may_head_family(id, by, true)),
+    ]
 }
 
 fn can_object(member: &Sightings) -> bool {

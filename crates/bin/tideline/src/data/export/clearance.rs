@@ -22,7 +22,7 @@ pub struct Clearance<'a> {
     has_families: bool,
 }
 
-/// Documents that must be left out, since their families are withheld for a member that no search finds any more.
+/// Documents that must be left out, since their families are withheld for a member that no search finds in them.
 pub struct Orphans {
     pub filter: FilterBody,
     pub member: DocId,
@@ -146,8 +146,11 @@ impl<'a> Clearance<'a> {
 }
 
 fn orphans_among(found: &[ObjectionBody]) -> Option<Orphans> {
-    let is_gone = |cause| matches!(cause, Cause::RemovedRelative | Cause::PurgedRelative);
-    let withheld = Vec::from_iter(found.iter().filter(|it| is_gone(it.cause) && it.withheld_by.is_some()));
+    let is_unfound = |it: &ObjectionBody| match it.cause {
+        Cause::WithheldRelative => !it.is_later,
+        cause => matches!(cause, Cause::RemovedRelative | Cause::PurgedRelative),
+    };
+    let withheld = Vec::from_iter(found.iter().filter(|it| is_unfound(it) && it.withheld_by.is_some()));
     let ids = BTreeSet::from_iter(withheld.iter().flat_map(|it| &it.ids));
     let member = withheld.first()?.holders.first()?.clone();
     Some(Orphans { filter: FilterBody::from(&Filter::Not(among(ids).into())), member })

@@ -312,7 +312,8 @@ impl Summary {
         }
         if let Some(id) = for_removed {
             println!(
-                "Withheld unless you name it in --released: the relatives of a deleted, replaced or purged document, such as {id}"
+                "Also withheld: the relatives of a document that no search finds in their family, such as {id}. If it was deleted, \
+                 replaced or purged, they are withheld unless you name it in --released"
             );
         }
         println!("The receipts are in {}", receipts.display());

@@ -121,6 +121,10 @@ impl Reason {
             Cause::UnseenRelative => format!(
                 "it can't be told whether relatives are marked that have since left this key's scopes ({holders}).\n{NEWEST}"
             ),
+            Cause::FilteredKey if !self.holders.is_empty() => format!(
+                "documents have come from outside this key's scopes, where they may have left a privileged relative ({holders}).\n\
+                 Choose one:\n  use a key that also has their earlier scopes\n  --ignore-hidden-relatives exports them unchecked"
+            ),
             Cause::FilteredKey => format!(
                 "this key's filter may hide a privileged relative of any document with a family ({}).\nChoose one:\n  \
                  use a key without a filter\n  --ignore-hidden-relatives exports them unchecked",
