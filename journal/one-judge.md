@@ -23,6 +23,17 @@ families. `model::objections::Hearing` turns those into objections, with no IO. 
 | `disclose` and a returned relative | It stops. | Withholding it needs no flag, but the package would then contradict the export that it is to prove. |
 | The console's "Withhold them" | It ticks the box for the rest of the family in the next dialog, where that can be seen and undone. | An empty box was built first. It added a step to the tutorial, for a decision that had just been made. |
 
+## Families that move
+
+The first rule sought only a document's present family in the export's scope. So a move or a new numbering parted it from a purged message. Now it is tied to every family that it has had, in every scope, and the shards are asked once for each scope.
+
+| question | chosen | the other options |
+|---|---|---|
+| A relative that moved along with its mark | Its next version stands in, if that has the same text. | Counting the ended one would need `--released` for good after any move of a matter, even once the mark is lifted. |
+| A value that the document no longer has | Only members count that were purged, deleted, replaced or moved by then. | With all members, numbers that shift by one tie each family to its neighbour, and a corrected placeholder ties everything. The price is that refiling a document parts it from a marked relative that is still there. |
+| A key that lacks the earlier scope | It must waive hidden relatives for the documents that came from there. | Judging that scope for it would need no flag, but would tell it of marks and purges there. |
+| A parent without a value | It is sought by its id, in a question of its own. | In the same question, a slip sheet's id would have traced an old purge. |
+
 ## What a purge keeps
 
 It keeps 64 bits of a hash of each keyword whose attribute is named like a family or is `message_id`, from every version and patch. Hashing every keyword would serve any `--families`, but would confirm guesses
@@ -37,8 +48,8 @@ A purge without a hash is *untraced*, unless a remaining family is named after i
 
 ## Checks and cost
 
-`tests/test_objections.py` lists all 1,000 histories of three steps, out of ten, for a family of three. It compares the route with a brute force at each of four snapshots under five keys, and the three clients at the last.
-It passed at its first run. The design's two slips were found by older tests: a term report that counts by `thread` made whole threads into families, and the console's empty box.
+`tests/test_objections.py` lists all 2,197 histories of three steps, out of thirteen, for a family of three, and 338 in which the message's own cell is empty. It compares the route with a brute force at each of four snapshots under five keys, and the three clients at the last.
+With its first ten steps it passed at once, since none moved or renumbered an attachment. The design's two slips were found by older tests: a term report that counts by `thread` made whole threads into families, and the console's empty box.
 
 These are seconds, for 50,000 documents in families of three, with partly unoptimised builds on a busy machine (Intel Xeon, Emerald Rapids). The programs took turns, with three runs each time.
 

@@ -464,6 +464,8 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [New mail in an old collection lost its links](import-and-export/bug-new-mail-loses-its-links.md)
 - [An upgraded firm could not search its old and new matters together](import-and-export/bug-old-and-new-token-rules.md)
 - [A running import undid a purge](import-and-export/bug-purge-during-an-import.md)
+- [A moved or renumbered family forgot its purged message](import-and-export/bug-moved-family-forgets-its-purged-message.md)
+- [A mark missed the families of some load files](import-and-export/bug-parent-with-an-empty-family-cell.md)
 - [A purged message freed its attachments](import-and-export/bug-purge-frees-its-family.md)
 - [A key or a person with scopes imported purged mail](import-and-export/bug-purged-mail-and-keys-with-scopes.md)
 - [A search ran with two thirds of its sentence](import-and-export/bug-query-is-cut-by-a-flaky-model.md)
