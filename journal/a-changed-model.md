@@ -1,7 +1,7 @@
 # A collection knows its model by one sentence
 
 Beside each load, search and `/embed`, a node has the endpoint embed one fixed sentence. The collection's first such vector is kept in the cluster state, as a sketch of 64 sums.
-A vector that strays from it by more than 15% of its length gets the request refused, until the old model is back or a load with `reembed` takes the new one.
+A vector that strays from it by more than 15% of its length gets the request refused, until the old model is back or a load with `new_model` takes the new one.
 
 ## The problem
 
@@ -22,6 +22,13 @@ The whole vector would be up to 16 KB for each collection in every copy of the s
 The 15% is a judgement, and was not measured on real servers. A model that was tuned only a little may pass.
 
 If the sentence's own call fails, as under a limit on calls, an answer of the last minute stands in. Otherwise such a limit would cost a load all that it had just embedded.
+
+## Taking a new model
+
+At first any load with `reembed` took it. But that flag is also for one long document, and a key for one matter has it. Now it takes `new_model`, from a key that sees everything.
+
+The log notes the position of the change beside the sums, so seals carry that too. Before a node embeds a search's sentence, it searches for one vector that was written earlier, and refuses if it finds one. Once it has found none, it remembers that.
+A last request that ends the change would need no search, but would take the user's word that all was done. A load that replaces documents and keeps their vectors would make old ones look new, so it has to wait too.
 
 ## Costs and limits
 

@@ -1,17 +1,21 @@
 """Vectors of two models never meet in a collection, although no endpoint gives the same bits twice."""
 
+import contextlib
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import tideline
+from known_issues import KNOWN_ISSUE, promise
 from test_meaning import MAIL, endpoint, node  # noqa: F401
 
 NEW = [{"id": "new", "text": "The river is poisoned."}]
 USES = {
     "search": lambda mail: mail.search(sentence="a meal to eat"),
     "load": lambda mail: mail.upload(NEW),
+    "reembed": lambda mail: mail.upload([{"id": "lunch"}], replace=True, reembed=True),
     "embed": lambda mail: mail.embed(["a meal to eat"]),
 }
 
@@ -61,10 +65,61 @@ def test_embedding_anew_takes_the_new_model_for_that_collection_only(node, endpo
     client.create_collection("notes", model="words").upload(NEW)
     change(endpoint)
     mail = client.collection("mail")
-    mail.upload([{"id": id} for id in MAIL], replace=True, reembed=True)
+    mail.upload([{"id": id} for id in MAIL], replace=True, reembed=True, new_model=True)
     assert mail.search(sentence="a meal to eat").hits[0].id == "lunch"
     with pytest.raises(tideline.Conflict, match="that notes has"):
         client.collection("notes").search(sentence="a meal to eat")
+
+
+@pytest.mark.parametrize("between", ["nothing", "restart", "restore"])
+def test_no_search_by_meaning_meets_the_vectors_of_two_models(node, endpoint, between):  # noqa: F811
+    first, rest = change(endpoint), [{"id": id} for id in MAIL if id != "lunch"]
+    Path("one.csv").write_text("id\nlunch\n")
+    for model in [endpoint.embed, first]:
+        endpoint.embed = model
+        node.run("import", "mail", "one.csv", "--no-text", "--replace", "--reembed", "--new-model")
+        if between == "restart":
+            node.stop(0)
+            node.start(0)
+            node.wait_until_ready()
+        elif between == "restore":
+            node.run("backup", "mail", "--archive=archive")
+            node.client().drop_collection("mail")
+            node.run("restore", "mail", "--archive=archive")
+        mail = node.client().collection("mail")
+        with pytest.raises(tideline.Conflict, match="still has vectors of the one before"):
+            mail.search(sentence="a meal to eat")
+        with pytest.raises(tideline.Conflict, match="still has vectors of the one before"):
+            mail.upload(rest, replace=True)
+        assert mail.search(count=True).count == len(MAIL) + 1
+        mail.upload(rest, replace=True, reembed=True)
+        assert mail.search(sentence="a meal to eat").hits[0].id == "lunch"
+        mail.upload(rest, replace=True)
+
+
+@KNOWN_ISSUE
+def test_no_sentence_meets_the_old_models_vectors_in_an_old_snapshot(node, endpoint):  # noqa: F811
+    mail = node.client().collection("mail")
+    then = mail.describe()["snapshot"]
+    change(endpoint)
+    mail.upload([{"id": id} for id in MAIL], replace=True, reembed=True, new_model=True)
+    with contextlib.suppress(tideline.Conflict):
+        promise(not mail.search(sentence="a meal to eat", snapshot=then).hits, "two models were compared")
+
+
+def test_a_confined_key_takes_no_new_model(node, endpoint):  # noqa: F811
+    cases = node.client().create_collection(
+        "cases", model="words", attributes={"matter": "keyword"}, cluster_by="matter"
+    )
+    cases.upload([NEW[0] | {"matter": "a"}])
+    key = node.new_key("paralegal", role="write", collections=["cases"], scopes=["a"])
+    change(endpoint)
+    Path("one.csv").write_text("id,matter\nnew,a\n")
+    words = ["import", "cases", "one.csv", "--no-text", "--replace", "--reembed", f"--key={key}"]
+    assert "no longer gives" in node.refuse(*words)
+    assert "a key without scopes or a filter" in node.refuse(*words, "--new-model")
+    with pytest.raises(tideline.Conflict, match="no longer gives"):
+        cases.search(sentence="a meal to eat")
 
 
 def test_a_search_of_several_collections_needs_the_model_of_each(node, endpoint):  # noqa: F811
@@ -108,5 +163,5 @@ def test_a_restored_collection_refuses_another_model(node, endpoint):  # noqa: F
     mail = node.client().collection("mail")
     with pytest.raises(tideline.Conflict, match="no longer gives"):
         mail.search(sentence="a meal to eat")
-    mail.upload([{"id": id} for id in MAIL], replace=True, reembed=True)
+    mail.upload([{"id": id} for id in MAIL], replace=True, reembed=True, new_model=True)
     assert mail.search(sentence="a meal to eat").hits[0].id == "lunch"

@@ -442,6 +442,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [An address or a placeholder became a thread](import-and-export/bug-address-becomes-a-thread.md)
 - [Another column's zone moved the dates](import-and-export/bug-another-column-gives-the-zone.md)
 - [An arrow key saved "yes" on the way to "no"](import-and-export/bug-arrow-saves-a-choice-on-its-way.md)
+- [Embedding one document again took a changed model for all](import-and-export/bug-one-document-takes-a-new-model.md)
 - [Vectors of a changed model were mixed with the old ones](import-and-export/bug-changed-model-is-mixed-in.md)
 - [The console's smaller dead ends](import-and-export/bug-consoles-small-dead-ends.md)
 - [`--conversation` missed replies](import-and-export/bug-conversation-misses-replies.md)

@@ -1,7 +1,7 @@
 //! Remembers which embedding model a collection's vectors came from, by what it makes of one fixed sentence.
 
 use serde::{Deserialize, Serialize};
-use tideline_model::{Digest, Metric};
+use tideline_model::{Digest, Metric, Snapshot};
 
 /// Distances between sketches are those between their vectors, to about a tenth.
 const SUMS: usize = 64;
@@ -10,6 +10,7 @@ const SUMS: usize = 64;
 const TOLERANCE: f64 = 0.15;
 
 /// A vector's components, added up with fixed random signs into a few sums. It holds the bits of their f32s.
+/// Two more words follow if its model has replaced another, so that every copy of the sketch says when that was.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ModelSketch(Vec<u32>);
 
@@ -35,14 +36,25 @@ impl ModelSketch {
 
     /// It is `None` unless these are the [`Self::bits`] of a sketch.
     pub fn from_bits(bits: &[u32]) -> Option<Self> {
-        (bits.len() == SUMS).then(|| Self(bits.to_vec()))
+        [SUMS, SUMS + 2].contains(&bits.len()).then(|| Self(bits.to_vec()))
+    }
+
+    pub(crate) fn taken_at(&self, at: Snapshot) -> Self {
+        Self([&self.0[..SUMS], &[at.0 as u32, (at.0 >> 32) as u32]].concat())
+    }
+
+    /// The position at which its model replaced another. The vectors of earlier writes are of that other.
+    pub fn change(&self) -> Option<Snapshot> {
+        let &[low, high] = self.0.get(SUMS..)? else { return None };
+        Some(Snapshot(u64::from(high) << 32 | u64::from(low)))
     }
 
     /// Whether both are of one model. Under `cosine` a vector's length doesn't count.
     pub fn matches(&self, other: &Self, metric: Metric) -> bool {
         let length = |sums: &[f64]| sums.iter().map(|it| it * it).sum::<f64>().sqrt();
         let [own, other] = [self, other].map(|sketch| {
-            let sums = Vec::from_iter(sketch.0.iter().map(|&bits| f64::from(f32::from_bits(bits))));
+            let sums =
+                Vec::from_iter(sketch.0.iter().take(SUMS).map(|&bits| f64::from(f32::from_bits(bits))));
             let scale = if metric == Metric::Cosine { length(&sums).max(f64::MIN_POSITIVE) } else { 1.0 };
             Vec::from_iter(sums.iter().map(|it| it / scale))
         });

@@ -352,7 +352,9 @@ impl ClusterState {
         if self.collection_by_id(id)?.model_sketch.as_ref() != replaces {
             return Ok(self.position);
         }
-        self.collection_mut(id).model_sketch = Some(sketch.clone());
+        let collection = self.collection_mut(id);
+        let is_change = collection.known_model().is_some();
+        collection.model_sketch = Some(if is_change { sketch.taken_at(at) } else { sketch.clone() });
         Ok(at)
     }
 

@@ -5,6 +5,7 @@
 
 mod coverage;
 mod endpoint;
+mod old_vectors;
 mod run;
 mod sameness;
 mod splitter;
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 use self::coverage::Unfinished;
 pub use self::endpoint::ModelEndpoint;
 use self::endpoint::{Endpoint, Fault};
+use self::old_vectors::OldVectors;
 use self::run::{Embedded, Reading, Run};
 use self::sameness::{Probes, Purpose, require_same};
 pub use self::supply::VectorSupply;
@@ -29,6 +31,7 @@ pub use self::supply::VectorSupply;
 pub struct EmbeddingModels {
     endpoints: BTreeMap<String, (Endpoint, Probes)>,
     unfinished: Unfinished,
+    old_vectors: OldVectors,
 }
 
 impl EmbeddingModels {
@@ -47,7 +50,11 @@ impl EmbeddingModels {
                 return Err(Error::invalid(format!("model {model:?} is configured twice")));
             }
         }
-        Ok(Self { endpoints: by_model, unfinished: Unfinished::default() })
+        Ok(Self {
+            endpoints: by_model,
+            unfinished: Unfinished::default(),
+            old_vectors: OldVectors::default(),
+        })
     }
 
     /// Like [`Self::embed`], for collections that share a model. It fails if their vectors came from another.
@@ -64,8 +71,16 @@ impl EmbeddingModels {
         let sketch = sketch.map_err(|fault| error_in(schema, fault))?;
         for collection in collections {
             require_same(node, collection, &sketch, Purpose::Ask).await?;
+            if matches!(role, TextRole::Query) {
+                self.old_vectors.require_none(node, collection, "a search by meaning").await?;
+            }
         }
         Ok(vectors)
+    }
+
+    /// A load that replaces a document keeps its vector. An old model's would then pass for the new one's.
+    pub async fn check_overlay(&self, node: &Node, collection: &Collection) -> Result<()> {
+        self.old_vectors.require_none(node, collection, "a load with `replace` but without `reembed`").await
     }
 
     /// Returns one vector for each text, from the schema's model. It fails unless they have the schema's dimensions.

@@ -125,7 +125,8 @@ pub async fn require_same(
     let (model, name) = (collection.schema.model.as_deref().unwrap_or_default(), &collection.name);
     let message = format!(
         "model {model:?} no longer gives the vectors that {name} has, so its endpoint has another model or \
-         `document_prefix`. Put the old one back, or embed all documents anew with `reembed`"
+         `document_prefix`. Put the old one back, or embed all documents anew with `reembed` and `new_model`, \
+         by a key without scopes or a filter"
     );
     Err(Error::new(ErrorCode::Conflict, message))
 }

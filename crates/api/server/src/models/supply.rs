@@ -34,6 +34,8 @@ pub struct VectorSupply<'a> {
     models: &'a EmbeddingModels,
     node: &'a Node,
     env: &'a Env,
+    /// Whether another model than the collection's is refused, or taken.
+    purpose: sameness::Purpose,
     /// That of the model, from before the first vector was asked for.
     sketch: Option<ModelSketch>,
     /// It is set at the first call, so that a slow plan can't use up the time.
@@ -46,11 +48,12 @@ pub struct VectorSupply<'a> {
 }
 
 impl<'a> VectorSupply<'a> {
-    pub fn new(models: &'a EmbeddingModels, node: &'a Node) -> Self {
+    pub fn new(models: &'a EmbeddingModels, node: &'a Node, takes_new_model: bool) -> Self {
         Self {
             models,
             node,
             env: &node.env,
+            purpose: if takes_new_model { sameness::Purpose::Renew } else { sameness::Purpose::Write },
             sketch: None,
             deadline: None,
             embedded: BTreeMap::new(),
@@ -93,8 +96,7 @@ impl<'a> VectorSupply<'a> {
         let Some(earlier) = &self.sketch else { return Ok(()) };
         let (endpoint, probes) = self.models.endpoint(loader.schema())?;
         let sketch = probes.sketch(endpoint).await.unwrap_or_else(|_| earlier.clone());
-        let purpose = if loader.reembeds() { sameness::Purpose::Renew } else { sameness::Purpose::Write };
-        require_same(self.node, loader.collection(), &sketch, purpose)
+        require_same(self.node, loader.collection(), &sketch, self.purpose)
             .await
             .inspect_err(|_| self.models.unfinished.clear())
     }

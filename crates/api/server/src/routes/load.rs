@@ -6,7 +6,7 @@ use axum::extract::State;
 use tideline_api::{
     Difference, DocumentBody, LoadRequest, LoadResponse, PurgedCopy, Removal, Unembedded, check_label, parse,
 };
-use tideline_model::{Dated, Result, Sent};
+use tideline_model::{Dated, Error, ErrorCode, Result, Sent};
 use tideline_node::{Load, LoadOutcome, Loaded, Loader, Record, WriteTarget};
 use tideline_runtime::joined;
 use tideline_scheduler::{Permit, Phase, inherit, timed};
@@ -18,6 +18,13 @@ use crate::App;
 use crate::auth::{Caller, Grantee, User};
 use crate::extract::Path;
 use crate::models::VectorSupply;
+
+/// What a request asks for besides its [`Load`].
+#[derive(Clone, Copy)]
+struct Manner {
+    is_dry_run: bool,
+    takes_new_model: bool,
+}
 use crate::reply::{HandlerResult, json, with_audited_snapshot};
 
 /// Load documents
@@ -35,7 +42,7 @@ pub async fn load(
     Path(name): Path<String>,
     body: Body,
 ) -> HandlerResult {
-    let (((mut load, is_dry_run, key), share), permit) =
+    let (((mut load, manner, key), share), permit) =
         app.admit_write(body, |body| app.write_bodies.read(body, read)).await?;
     app.responses.check_overdraft()?;
     // A person's grant is chosen by the documents, so it doesn't say which scope was meant.
@@ -43,18 +50,23 @@ pub async fn load(
         matches!(&caller, Caller::Key(key) if key.grant.scopes.as_ref().is_some_and(|it| it.len() == 1));
     let touched = || load.records.iter().map(|it| (it.document().id.clone(), it.document())).unzip();
     let caller = caller.for_documents(&app, &name, touched).await?;
+    if manner.takes_new_model && caller.confinement().is_some() {
+        let message =
+            "new_model: it concerns the whole collection, so it needs a key without scopes or a filter";
+        return Err(Error::new(ErrorCode::Forbidden, message).into());
+    }
     let destination = Destination::confirm(&app, &caller, &user, Dated(&name, sent), key).await?;
     let writes = app.writes.clone();
     let task = async move {
         let _held = share;
-        carry_out(&app, &caller, destination.target(), load, is_dry_run, permit).await
+        carry_out(&app, &caller, destination.target(), load, manner, permit).await
     };
     let loaded = joined(writes.spawn(inherit(timed(Phase::Write, task)).in_current_span())).await?;
     Ok(with_audited_snapshot(name, loaded.snapshot, json(&response(loaded))))
 }
 
-/// Returns the load, whether it is a dry run, and its idempotency key.
-fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
+/// Returns the load, its manner and its idempotency key.
+fn read(json: &[u8]) -> Result<(Load, Manner, Option<String>)> {
     let LoadRequest {
         documents,
         columns,
@@ -65,10 +77,14 @@ fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
         mail,
         embed,
         reembed,
+        new_model,
         dry_run,
         idempotency_key,
     } = parse(json)?;
     check_label("idempotency_key", idempotency_key.as_deref())?;
+    if new_model && !reembed {
+        return Err(Error::invalid("new_model: it needs `reembed`"));
+    }
     let record = |body: DocumentBody| {
         let has_text = body.text.is_some();
         Record::new(body.into(), has_text)
@@ -87,7 +103,7 @@ fn read(json: &[u8]) -> Result<(Load, bool, Option<String>)> {
         embeds: embed.unwrap_or(true),
         reembeds: reembed,
     };
-    Ok((load, dry_run, idempotency_key))
+    Ok((load, Manner { is_dry_run: dry_run, takes_new_model: new_model }, idempotency_key))
 }
 
 async fn carry_out(
@@ -95,17 +111,21 @@ async fn carry_out(
     caller: &Grantee,
     target: WriteTarget<'_>,
     load: Load,
-    is_dry_run: bool,
+    Manner { is_dry_run, takes_new_model }: Manner,
     mut permit: Option<Permit>,
 ) -> Result<Loaded> {
+    let replaces = load.replaces;
     let mut loader = Loader::new(&app.node, target, load).await?;
     if is_dry_run {
         return loader.plan().await?.into_answer();
     }
-    let mut vectors = VectorSupply::new(&app.models, &app.node);
+    let mut vectors = VectorSupply::new(&app.models, &app.node, takes_new_model);
     loop {
         let prepared = async {
             let mut plan = loader.plan().await?;
+            if replaces && !loader.reembeds() {
+                app.models.check_overlay(&app.node, loader.collection()).await?;
+            }
             if loader.embeds() {
                 // Other writes must not wait for the model.
                 drop(permit.take());
