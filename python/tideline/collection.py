@@ -284,6 +284,7 @@ class AsyncCollection(Searchable):
         bring_back: Iterable[Literal["deleted", "purged", "untraceable"]] = (),
         embed: bool | None = None,
         reembed: bool = False,
+        new_model: bool = False,
     ) -> Uploaded:
         """Inserts any number of documents, and returns a snapshot that shows them all.
 
@@ -295,7 +296,8 @@ class AsyncCollection(Searchable):
 
         `vectors` has one row for each document. Unless `embed` is false, the collection's model, if it has
         one, embeds each that has a text and no vector. With `replace` and `reembed`, it also embeds those
-        whose documents have one. Each batch is atomic, but the whole is not.
+        whose documents have one, and with `new_model` it may be another model than before.
+        Each batch is atomic, but the whole is not.
         """
         _require_list("`bring_back` takes a list, such as ['deleted']", bring_back)
         _require_list("`override` takes a list of attributes", override)
@@ -308,6 +310,7 @@ class AsyncCollection(Searchable):
         own = [name for name in names if name in described["attributes"] and name not in OWN_FIELDS]
         options = {"columns": own, "replace": replace, "bring_back": list(bring_back), "embed": embeds}
         options |= given(reembed=reembed, override=list(override) or None, move=move or None)
+        options |= given(new_model=new_model or None)
         scope = described.get("cluster_by")
         if move or described["attributes"].get(scope) not in ("keyword", "integer", "boolean"):
             scope = None

@@ -40,6 +40,10 @@ pub struct LoadRequest {
     /// With `replace`: the model also embeds the documents that have a vector or passages already.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub reembed: bool,
+    /// With `reembed`: the endpoint's present model becomes the collection's. Searches by meaning are then refused until every
+    /// older vector has been replaced. A key with scopes or a filter can't give it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub new_model: bool,
     /// Says what would be done, and writes nothing.
     pub dry_run: bool,
     /// If the request is sent again with the same key, nothing more is written, and it gets the first try's answer.

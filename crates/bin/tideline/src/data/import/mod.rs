@@ -102,6 +102,12 @@ pub struct Arguments {
     /// With --replace: have the model embed the documents again, even if their text is the same
     #[arg(long, requires = "replace", conflicts_with = "no_embed")]
     reembed: bool,
+    // Gains: a collection can go on after its endpoint's model has changed; there is nothing to measure. Off because all
+    // documents must then be embedded anew. Give it once after such a change. See journal/a-changed-model.md.
+    /// With --reembed: make the endpoint's present model the collection's. Searches by meaning are refused until all
+    /// documents have been embedded anew
+    #[arg(long, requires = "reembed")]
+    new_model: bool,
     // Gains: a text that the model refuses can still be searched by its words; there is nothing to measure. Off
     // because no search by meaning finds it then. Give it for such texts. See journal/splitting-at-import.md.
     /// Ask the collection's model for no vectors
@@ -233,6 +239,7 @@ impl Arguments {
             bring_back: self.bring_back.clone(),
             embed: self.no_embed.then_some(false),
             reembed: self.reembed,
+            new_model: self.new_model,
             ..Default::default()
         }
     }
