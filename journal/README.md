@@ -124,6 +124,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Long queries](long-queries.md): a closer bound for the keyword scorer, and a seeded threshold that gained too little.
 - [A whole request](a-whole-request.md): where its time goes on three nodes, scans that stay on one node, huge pages, and a profile-guided build.
 - [Admission at the coordinator](admission-at-the-coordinator.md): a few nodes that see many searches, in place of many that see few.
+- [Late answers in a slight overload](slight-overloads.md): why shedding swung, and four rules that refuse too much.
 - [One user's flood](floods.md): a limit of its own, and one bound for all batches.
 - [Refusals on idle cores](refusals-on-idle-cores.md): a wait that no limit shortens, and why only the wait for turns counts as one.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.

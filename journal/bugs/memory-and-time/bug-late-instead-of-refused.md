@@ -20,3 +20,5 @@ The third passes the test below, but refuses hundreds of searches in `the_highes
 **Fix.** The fourth rule, [held until the refusals cease](../../rota.md#what-changed-between-the-two-forms). The 64 overloads were not run again.
 
 **Test.** `a_slight_overload_gets_refusals_and_not_late_answers`.
+
+**Still open.** [A later rule](../../slight-overloads.md) leaves 1 to 3% late, and `under_one_search_in_a_hundred_is_late_in_a_slight_overload` is expected to fail.
