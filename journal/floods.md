@@ -25,12 +25,13 @@ Four nodes coordinate for twelve, and the others send 200 searches a second in b
 | 30 such batches | 9 | 0 | 0 |
 
 We took 64, so that one user's burst of 60 is no flood, and 1,024 for batches, so that a lone batch on three nodes is as before.
+With the final rules, five seeds of each of the first three rows missed 0 to 0.64% in 5 s. With those rules off, one seed each missed 66%, missed 11%, and kept a node from reaching the log.
 With links of two fifths of that size, which the others fill to 63%, the draft at 128 did not help beside deep searches: 98% missed. The first 128 were seconds of the links' time.
 
 ## What it costs
 
 - The flood's own searches wait in admission, and more of them are late. Of its ordinary searches 836 were served in place of 1,114, and of its deep ones 240 in place of 217.
-- A lone batch on 36 nodes begins with 28 searches, and on 400 with three. It doubles with each round of answers, up to what it gets answered in a goal. That was not timed.
+- A lone batch on 36 nodes begins with 28 searches, and on 400 with three. It doubles with each round of answers, up to what it gets answered in a goal. On the sixteen simulated nodes, two batches of 256 took 0.47 and 6.5 s, and 0.57 and 6.4 without the bound. Larger clusters were not timed.
 - A user who is alone never floods, so a load with one key and no names is judged as before.
 
 ## Not built
