@@ -10,7 +10,7 @@ use regex_lite::Regex;
 use serde::{Deserialize, Serialize};
 
 use crate::scope_chain::ChainId;
-use crate::{Change, Digest, MailMessage, Traces, Value};
+use crate::{Change, Digest, Traces, Value};
 
 /// A hash of one keyword and its attribute's name. It has no salt, so it confirms a guess at that keyword.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,8 +37,10 @@ const LONGEST_NAME: usize = 64;
 const PER_ENTRY: usize = 4;
 
 impl Kin {
+    pub(crate) const MESSAGE_ID: &str = "message_id";
+
     pub fn of(attribute: &str, value: &str) -> Self {
-        let attribute = if Self::names_message_id(attribute) { MailMessage::MESSAGE_ID } else { attribute };
+        let attribute = if Self::names_message_id(attribute) { Self::MESSAGE_ID } else { attribute };
         let digest = Digest::of_fields([&b"kin"[..], attribute.as_bytes(), value.as_bytes()]);
         Self(u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes")).max(1))
     }
@@ -51,7 +53,7 @@ impl Kin {
     pub fn names_message_id(attribute: &str) -> bool {
         let ends_in_id =
             attribute.as_bytes().last_chunk::<2>().is_some_and(|it| it.eq_ignore_ascii_case(b"id"));
-        attribute == MailMessage::MESSAGE_ID
+        attribute == Self::MESSAGE_ID
             || ends_in_id && attribute.len() <= LONGEST_NAME && MESSAGE_IDS.is_match(attribute)
     }
 

@@ -180,7 +180,7 @@ impl<'a> MailId<'a> {
 
 impl MailMessage {
     /// The attribute whose hash a purge leaves.
-    pub const MESSAGE_ID: &str = "message_id";
+    pub const MESSAGE_ID: &str = Kin::MESSAGE_ID;
     pub const BODY_DIGEST: &str = "body_digest";
     /// No more of the messages that one cites, or that are saved in one text, are sought.
     pub const MAX_NAMED: usize = 20;

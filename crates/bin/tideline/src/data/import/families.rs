@@ -7,15 +7,12 @@ use std::collections::{HashMap, HashSet};
 
 use tideline_model::{Digest, DocId, MailId, Tie};
 
-use super::records::Record;
+use super::records::{FamilyKey, Record};
 
 /// The input is read once more for every so many bytes of such families.
 const BYTES_A_READING: usize = 256 << 20;
 /// Parents may form a ring.
 const MAX_DEPTH: usize = 100;
-
-/// The hash of a family's name.
-pub type FamilyKey = u64;
 
 #[derive(Default)]
 pub struct Families {

@@ -8,13 +8,15 @@ use tideline_api::{DocumentBody, Vector};
 use tideline_files::{BadRecord, Doubts, MailOrigin, Options, Reader, Source};
 use tideline_model::{DocId, Document, Schema, Value};
 
-use super::families::FamilyKey;
 use crate::table::progress_bar;
 
 /// This keeps a batch well below the 64 MiB limit on a body, even if JSON escapes every byte as
 /// six.
 pub const BATCH_BYTES: usize = 4 << 20;
 const STEPS_A_FILE: u64 = 1000;
+
+/// The hash of a family's name.
+pub type FamilyKey = u64;
 
 /// A valid record.
 pub struct Record {

@@ -9,11 +9,10 @@ use tideline_files::{BadRecord, Fields};
 use tideline_model::{DocId, MailId, MailMessage, MailObjection, Snapshot, Tie, names_custodian};
 use tokio::task::JoinHandle;
 
-use super::families::FamilyKey;
 use super::history::{Chain, History};
 use super::progress::Progress;
 use super::purged::{complaint, described};
-use super::records::{BATCH_BYTES, Record, Records};
+use super::records::{BATCH_BYTES, FamilyKey, Record, Records};
 use super::survey::{CHANGED, Survey};
 use super::totals::Totals;
 use crate::data::Remote;
