@@ -28,6 +28,8 @@ We took 64, so that one user's burst of 60 is no flood, and 1,024 for batches, s
 With the final rules, five seeds of each of the first three rows missed 0 to 0.64% in 5 s. With those rules off, one seed each missed 66%, missed 11%, and kept a node from reaching the log.
 With links of two fifths of that size, which the others fill to 63%, the draft at 128 did not help beside deep searches: 98% missed. The first 128 were seconds of the links' time.
 
+On the 33 machines, in one run each, the others then missed 0.72% beside 600 batches and 0.015% beside 600 deep searches. None of them was refused beside the batches.
+
 ## What it costs
 
 - The flood's own searches wait in admission, and more of them are late. Of its ordinary searches 836 were served in place of 1,114, and of its deep ones 240 in place of 217.

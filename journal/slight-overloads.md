@@ -33,9 +33,17 @@ These are the model's four clusters with half of the searches cheap, and 4 to 8 
 The highest rate is the one at which 1% are late, and nothing may be refused there. So a rule has to tell 1% from 2% within one burst, and a coordinator of twelve has seen a dozen late answers by then.
 The losers were switches in one build, and are in no commit.
 
+## On 33 machines
+
+One run of 30 s had 1.2% late, where it had been 4.6%. It refused 11.5%, and served 96% of the highest rate. Of its 1,273 late answers 1,248 came in the first five seconds, and afterwards 0.03% were late.
+The highest rate was 3,180 a second. Earlier runs without these rules had found 3,070 and 3,270, the second before a split.
+
 ## What it costs
 
-At 1.1 times the rate, late and refused searches together rose from 2 to 10% to 2 to 11% with one coordinator, and doubled in two of the four clusters.
+**Small writes fared worse in that run.** One user sent all 3,000, and 222 had no answer in 10 s, where 39 had none before. They waited for turns on the nodes with shards. We think that this user wants more than an equal share
+among hundreds, and that the swings used to empty those queues now and then. That was not traced.
+
+In the model, late and refused searches together rose by 0.5 to 3.5% of all with one coordinator.
 After an overload, a load of nine tenths of the highest rate has up to 2.2% refused in the next 30 s, where it had 1.2%. At seven tenths it is 0.02%.
 
 ## A slowed coordinator
