@@ -96,6 +96,7 @@ impl PartLog {
         loop {
             sleep(RECORD_INTERVAL).await;
             self.record_history(start).await;
+            self.record_ends().await;
         }
     }
 }

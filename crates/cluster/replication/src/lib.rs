@@ -17,7 +17,7 @@
 //! | type | job | modules |
 //! |---|---|---|
 //! | [`Peers`] | Calls to other nodes | `peers`, `messages` |
-//! | `PartLog` | The log of parts, and what it shows of commits | `part_log`, `parts`, `noting`, `followed` |
+//! | `PartLog` | The log of parts, and what it shows of commits | `part_log`, `parts`, `noting`, `followed`, `ended` |
 //! | [`Replicas`] | Starting the node | `start`, `readiness`, `lowered_limit` |
 //! | | Keeping the replicas | `table`, `replica`, `indexing`, `views`, `readable`, `room`, `exports`, `split` |
 //! | | Telling the log how far they are, and freeing their parts | `reporter`, `erasure_reports`, `backlogs`, `part_collector` |
@@ -27,17 +27,19 @@
 //! | [`Writer`] | Coordinating writes | `write` |
 //! | [`Replication`] | Answering other nodes | `serve`, `errands`, `workload` |
 //!
-//! This crate keeps two folders and two files:
+//! This crate keeps two folders and four files:
 //!
 //! ```text
 //! parts/0000000000000007   the node's log of parts and notes, which is also its write-ahead log
 //! shards/12-3/             the index of shard 3 of collection 12
 //! followed                 which log these come from, so that no other can have them deleted (`quarantine`)
+//! ended                    how far the closed and dropped collections had got, for a salvage (`ended`)
 //! memory-limit             the limit under which the node has held them (`lowered_limit`)
 //! large-copies             those that were copied and may not fit in it (`lowered_limit`)
 //! ```
 
 mod backlogs;
+mod ended;
 mod erasure_reports;
 mod errands;
 mod exports;
@@ -128,6 +130,7 @@ struct PartLog {
     /// Set once the files of parts have been read at the start.
     store: OnceLock<PartStore>,
     followed: FollowedFile,
+    ended: ended::EndedFile,
 }
 
 /// Keeps each replica of this node equal to what the cluster state says, and gives views of them.

@@ -21,7 +21,15 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl PartLog {
     pub fn new(env: Env, log: Arc<Log>, settings: Settings, me: NodeId) -> Self {
-        Self { env, log, settings, me, store: OnceLock::new(), followed: FollowedFile::default() }
+        Self {
+            env,
+            log,
+            settings,
+            me,
+            store: OnceLock::new(),
+            followed: FollowedFile::default(),
+            ended: Default::default(),
+        }
     }
 
     pub async fn open(&self) -> std::io::Result<()> {
@@ -51,8 +59,10 @@ impl PartLog {
     }
 
     /// Returns a cluster state that has every commit of which this disk has evidence. A note may arrive before its
-    /// commit does, so only a read of the log can show that one is lost.
+    /// commit does, so only a read of the log can show that one is lost. Files are deleted by this state, so the
+    /// collections that have ended are recorded first.
     pub async fn state_with_noted_commits(&self) -> Result<Arc<ClusterState>> {
+        self.record_ends().await;
         let (evidence, known) = (self.evidence(), self.log.cluster_state());
         if !matches!(self.log.judge(evidence.clone(), &known), DiskVerdict::Refuse(_)) {
             return Ok(known);

@@ -32,6 +32,7 @@ use self::evidence::{Evidence, Find, Finds, Item};
 use self::generations::Source;
 use self::histories::{Histories, NotedWrites, Version};
 use self::tries::KeptTries;
+use crate::ended::{self, Ends};
 use crate::parts::{KEPT, records_on};
 use crate::{followed, quarantine};
 
@@ -80,6 +81,8 @@ pub struct Salvage {
     /// The parts that some folder has together with their notes.
     noted_in_place: BTreeSet<Digest>,
     kept_tries: KeptTries,
+    /// The latest that any folder has for each collection.
+    ends: Ends,
     /// What could not be read or doesn't fit the rest, and so is missing from the result.
     pub damage: Vec<String>,
 }
@@ -135,6 +138,9 @@ impl Salvage {
         }
         if !found.is_empty() {
             self.require_same_cluster(name, &*disk)?;
+        }
+        for (uid, end) in ended::read(&*disk)? {
+            self.ends.entry(uid).and_modify(|known| *known = end.max(*known)).or_insert(end);
         }
         let folder = Arc::<str>::from(name);
         for (shard, uid, rank, item) in found {
@@ -233,6 +239,20 @@ impl Salvage {
                 .iter()
                 .map(|(number, id)| format!("none of these disks has what write {number} made of {id}")),
         );
+        let reached = histories.all.iter().map(|it| it.last.number).max().unwrap_or_default();
+        let end = collection.uid.and_then(|uid| self.ends.get(&uid)).filter(|it| collection.id <= it.id);
+        let missed_purge = end.map(|it| it.last_purge).filter(|&it| reached < it);
+        if let Some(purge) = missed_purge {
+            damage.push(format!(
+                "it has been closed or dropped, and these copies may lack its purge at write {purge}, so all are withheld. \
+                 Restore it from its archive. If that is lost, give only the folders with these copies, and repeat the purges"
+            ));
+        } else if let Some(end) = end.filter(|it| reached < it.last_write) {
+            damage.push(format!(
+                "it has been closed after write {}, and these copies may lack the last writes. Restore it from its archive",
+                end.last_write
+            ));
+        }
         let place = format!("shard {shard} of collection {}", collection.id);
         self.damage.extend(damage.into_iter().map(|what| format!("{place}: {what}")));
 
@@ -240,7 +260,7 @@ impl Salvage {
         let withheld = BTreeSet::from_iter(strangers.iter().flat_map(|it| &it.purges).map(|(id, _)| id));
         let unconfirmed_ids = Vec::from_iter(unconfirmed.keys().cloned());
         for id in histories.ids().into_iter().chain(&unconfirmed_ids).collect::<BTreeSet<_>>() {
-            let findings = match withheld.contains(id) {
+            let findings = match withheld.contains(id) || missed_purge.is_some() {
                 true => vec![Salvaged::Doubt(id.clone(), Doubt::Purged)],
                 false => findings_of(id, &histories, unconfirmed.remove(id))?,
             };
