@@ -19,14 +19,13 @@ impl ClusterState {
             Filter::Written(Written::Between { min, max }) => Some(spellings(*min, *max)),
             _ => None,
         });
-        let created = collection.origin.as_ref().map_or(Snapshot(collection.id.0), |origin| origin.created);
         let is_lost = |number: i64| {
             let number = Snapshot(number.max(0).unsigned_abs());
             let is_refused = || {
                 self.snapshot_for(collection, Some(number))
                     .is_err_and(|it| it.code != ErrorCode::InvalidRequest)
             };
-            Self::DRAWN_POSITIONS.contains(&number) && number > created && is_refused()
+            Self::DRAWN_POSITIONS.contains(&number) && number > collection.created() && is_refused()
         };
         let Some([one, other]) = bounds.flatten().find(|both| both.iter().copied().all(is_lost)) else {
             return Ok(());
