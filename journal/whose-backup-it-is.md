@@ -30,11 +30,14 @@ A hold that a cluster has seen and no longer has was released. One that it has n
 
 ## The model
 
-`ownership/model.rs` has two sites, two archives and 53 actions, with rotations, a force, and closings and promotions that are killed after each step. From each of seven pasts it tries every order of five
-commands, which is 330,000 states, in about three seconds. With any one of eight facts kept from the function, a promise breaks.
+`ownership/model.rs` has two sites, two archives and 55 actions, with rotations, a force, and closings and promotions that are killed after each step. From each of eight pasts it tries every order of five
+commands, which is 540,000 states, in about six seconds. With any one of eleven facts kept from the function, a promise breaks.
 
 It has its own small log, and so doesn't check how a node works the facts out. `tests/test_owners_of_backups.py` does that, with real clusters. It leaves out the keys and grants, and races within a step, which the records' numbers settle.
 Its two first counterexamples were flaws of the promises: a force can bring back a closing that the archive knows to be over, and a hold can be released before a restore forgets that.
+
+A later tester still found three losses here, and all were outside the model. A promotion always had a follower of the one collection, so no record ever kept an earlier owner, and no drill's copy met a promotion.
+A backup also touched only one archive. The model now promotes a site for other collections' sake, and its backups go on to the separate archive.
 
 ## What is left to the operator
 

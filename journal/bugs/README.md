@@ -708,6 +708,18 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A drop passed although an archive still had purged text](archives-and-purges/bug-drop-passes-an-archive-with-purged-text.md)
 - [A scope without its hash chains was not mended while it was written to](archives-and-purges/bug-busy-scope-is-never-mended.md)
 - [A stray file hid a missing mount](archives-and-purges/bug-stray-file-hides-a-missing-mount.md)
+- [After an opening, a filter took a bound of another history](archives-and-purges/bug-opening-lets-a-lost-bound-in.md)
+- [After going back, the replaced site recorded a held matter as dropped](archives-and-purges/bug-replaced-site-records-a-drop.md)
+- [Disks that took turns could not record a closing](archives-and-purges/bug-disks-in-turn-cannot-record-a-closing.md)
+- [A hold that 0.9.0 recorded after a way back was ignored](archives-and-purges/bug-hold-after-a-way-back-is-ignored.md)
+- [A promotion passed over a drill's copy, and then let it into the archive](archives-and-purges/bug-promotion-passes-over-a-drill.md)
+- [A replaced site released a hold in a separate archive](archives-and-purges/bug-replaced-site-releases-a-hold-apart.md)
+- [A promotion lost the hold of a matter that was closed into a separate archive](archives-and-purges/bug-promotion-loses-a-hold-of-a-matter-closed-apart.md)
+- [A salvage gave purged text of a closed matter](archives-and-purges/bug-salvage-of-a-closed-matter-has-purged-text.md)
+- [After a rotation, one matter that was closed apart stopped restores and promotions](archives-and-purges/bug-rotation-stops-a-matter-closed-apart.md)
+- [New matters were not backed up into a restored, encrypted archive](archives-and-purges/bug-restored-archive-refuses-new-matters.md)
+- [Backups never went on after a force that had lost only a hold](archives-and-purges/bug-backups-never-go-on-after-a-lost-hold.md)
+- [A first closing after an upgrade could not be repeated](archives-and-purges/bug-first-closing-after-an-upgrade-cannot-be-repeated.md)
 - [The last release restored hash chains that it could not explain](archives-and-purges/bug-old-timer-breaks-scope-chains.md)
 - [A second site's refusal told of a hidden matter](archives-and-purges/bug-pattern-tells-of-a-hidden-matter.md)
 - [A drop passed although a copied or forgotten archive had purged text](archives-and-purges/bug-drop-misses-a-copied-archive.md)

@@ -49,7 +49,7 @@ pub struct Closure {
     /// The cluster's newest snapshot when this was signed.
     #[schema(value_type = u64)]
     pub through: Snapshot,
-    /// Whether the cluster knows this very backup as the one that it was closed into. The ending's key then vouches for the seal.
+    /// Whether it was closed into this very backup, or the cluster's log confirms the seal. The ending's key then vouches for the seal.
     pub vouches: bool,
 }
 

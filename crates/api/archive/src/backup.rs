@@ -108,7 +108,10 @@ impl BackupOptions {
     ) -> Result<Recipients> {
         let inherited = async {
             let Inheritance { recipients, signers } = self.inheritance(archive).await?;
-            ensure!(signers.iter().all(|key| seal.signers.contains(key)), doubt(archive));
+            // All agree on the recipients, so one that is ours is enough. A closed or dropped one is never sealed again.
+            let is_ours = signers.iter().any(|key| seal.signers.contains(key))
+                || archive.vouched_recipients().as_ref() == Some(recipients);
+            ensure!(is_ours || signers.is_empty(), doubt(archive));
             Ok(recipients.clone())
         };
         match old {

@@ -117,9 +117,14 @@ async fn leave_to_archive(
         None => reader.settled().await?,
     };
     reader.read_record_back().await?;
-    let close = Step::Close { seal: reader.seal().clone().into(), archive: archive.address()?, ending: None };
+    let close = Step::Close {
+        seal: reader.seal().clone().into(),
+        archive: archive.address()?,
+        id: archive.logged_id(),
+        ending: None,
+    };
     let collection = take_step(nodes, name, &close).await?;
-    Endings::new(nodes, false).archive_holds(&collection, |_| Ok(archive.afresh())).await?;
+    Endings::new(nodes, false).archive_holds(&collection, archive, |_| Ok(archive.afresh())).await?;
     Ok(Closed { collection, reader })
 }
 

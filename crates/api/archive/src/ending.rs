@@ -6,12 +6,12 @@
 use anyhow::{Context, Result, bail, ensure};
 use tideline_api::{Closure, Ending, Seal};
 use tideline_client::{CollectionBody, Failover, Failure};
-use tideline_model::{Digest, ErrorCode};
+use tideline_model::{Digest, ErrorCode, Snapshot};
 
 use crate::manifest::MANIFEST;
 use crate::names::ENDING;
-use crate::ownership::Intent;
-use crate::plan::{ask, repeat, take_step};
+use crate::ownership::{Intent, goes_on_to_home};
+use crate::plan::{ask, repeat, site_of, take_step};
 use crate::reader::Reader;
 use crate::record::Standing;
 use crate::series::Overtaken;
@@ -25,20 +25,28 @@ fn file_name(seal: &Seal) -> String {
     format!("{ENDING}-{:.16}", Digest::of(seal.signature.as_bytes()).to_string())
 }
 
+fn is_closed_here(ending: &Ending) -> bool {
+    ending.closure.is_some() && ending.elsewhere().is_none()
+}
+
+/// A drop has no snapshot. It is the last ending that a backup gets.
+fn through(ending: &Ending) -> Option<Snapshot> {
+    ending.closure.as_ref().map(|it| it.through)
+}
+
 impl Reader {
     /// The record that this backup's collection has ended. Its signature has been checked, but not whose that is.
     pub async fn ending(&self) -> Result<Option<Ending>> {
         let (seal, name) = (self.stored_seal(), file_name(self.stored_seal()));
         let read = async {
-            let ending = match self.record.number {
-                0 => self
-                    .archive
-                    .get(&seal.collection, &name)
-                    .await?
-                    .map(|it| serde_json::from_slice(&it))
-                    .transpose()?,
-                _ => self.standing.ending.clone(),
-            };
+            let mut ending = self.standing.ending.clone();
+            // After a way back, an earlier release goes on from a closing that was recorded for it too.
+            let closed_through = ending.as_ref().filter(|it| is_closed_here(it)).and_then(through);
+            if self.record.number == 0 || self.record.is_beside_first && closed_through.is_some() {
+                let file = self.archive.get(&seal.collection, &name).await?;
+                let filed: Option<Ending> = file.map(|it| serde_json::from_slice(&it)).transpose()?;
+                ending = filed.filter(|it| through(it).is_none_or(|it| Some(it) > closed_through)).or(ending);
+            }
             let Some(ending) = ending else { return Ok(None) };
             ending.check()?;
             ensure!(ending.seal == seal.signature, "its ending is of another backup");
@@ -55,10 +63,9 @@ impl Reader {
     /// The file in which an earlier release has ended this very backup, if the standing has its collection closed here.
     pub(crate) async fn earlier_file_for(&self, standing: &Standing) -> Result<Option<String>> {
         let (seal, name) = (self.stored_seal(), file_name(self.stored_seal()));
-        let is_closed_here =
-            standing.ending.as_ref().is_some_and(|it| it.closure.is_some() && it.elsewhere().is_none());
-        let is_kept =
-            is_closed_here && standing.owner.is_none() && self.archive.has(&seal.collection, &name).await?;
+        let is_kept = standing.ending.as_ref().is_some_and(is_closed_here)
+            && standing.owner.is_none()
+            && self.archive.has(&seal.collection, &name).await?;
         Ok(is_kept.then_some(name))
     }
 
@@ -93,8 +100,21 @@ impl<'a> Endings<'a> {
         closed: Option<&CollectionBody>,
         archive: &Archive,
     ) -> Result<Option<Ending>> {
+        let is_home =
+            closed.and_then(|it| it.archive.as_ref()).is_some_and(|it| archive.is_home_of(name, it));
+        self.record_in(name, closed, archive, is_home).await
+    }
+
+    /// `is_home` says that the archive must have all of a closed collection's writes.
+    async fn record_in(
+        &self,
+        name: &str,
+        closed: Option<&CollectionBody>,
+        archive: &Archive,
+        is_home: bool,
+    ) -> Result<Option<Ending>> {
         for _ in 0..MOST_TRIES {
-            match self.try_to_record(name, closed, archive).await {
+            match self.try_to_record(name, closed, archive, is_home).await {
                 Err(error) if error.is::<Overtaken>() => {}
                 recorded => return recorded,
             }
@@ -107,18 +127,15 @@ impl<'a> Endings<'a> {
         name: &str,
         closed: Option<&CollectionBody>,
         archive: &Archive,
+        is_home: bool,
     ) -> Result<Option<Ending>> {
-        let is_home = closed.and_then(|it| it.archive.as_ref()).is_some_and(|it| archive.is_at(it));
         let Some(reader) = sound_backup(archive, name).await? else {
             ensure!(!is_home, "it was closed into this archive, but its manifest is missing or damaged");
             return Ok(None);
         };
         let current = reader.sound_ending().await?.filter(|ending| {
-            ending
-                .closure
-                .as_ref()
-                .zip(closed)
-                .is_some_and(|(it, closed)| describes(it, reader.seal(), closed))
+            let closure = ending.closure.as_ref().filter(|it| !is_home || it.elsewhere.is_none());
+            closure.zip(closed).is_some_and(|(it, closed)| describes(it, reader.seal(), closed))
         });
         // This spares a question about each of thousands of closed collections.
         let can_stay = match &current {
@@ -140,16 +157,22 @@ impl<'a> Endings<'a> {
     }
 
     /// Brings a closed collection's holds to `own`, the archive that it is closed into, if they have changed since. The
-    /// cluster keeps track of that, so an archive that lacks nothing can be out of reach.
+    /// cluster keeps track of that, so an archive that lacks nothing can be out of reach. `named` is the command's archive.
     pub async fn archive_holds(
         &self,
         closed: &CollectionBody,
+        named: &Archive,
         own: impl FnOnce(&str) -> Result<Archive>,
     ) -> Result<Option<Ending>> {
         let Some((changed_at, location)) = closed.unarchived_holds_at.zip(closed.archive.as_ref()) else {
             return Ok(None);
         };
-        let stored = async { self.record(&closed.name, Some(closed), &own(location)?).await };
+        let stored = async {
+            if !named.is_at(location) {
+                self.require_right_to(&closed.name, named).await?;
+            }
+            self.record_in(&closed.name, Some(closed), &own(location)?, true).await
+        };
         let stored = stored
             .await
             .with_context(|| format!("its holds have changed, and can't be recorded in {location}"))?;
@@ -160,6 +183,18 @@ impl<'a> Endings<'a> {
             }
             _ => Ok(stored),
         }
+    }
+
+    /// Fails if the archive says that another site has taken the collection over.
+    async fn require_right_to(&self, name: &str, archive: &Archive) -> Result<()> {
+        let (mut standing, of_all) = (Standing::default(), archive.owner().await?);
+        if let Some(reader) = sound_backup(archive, name).await? {
+            standing = reader.standing().await?;
+        }
+        let Some(owner) = standing.owner_under(of_all.as_ref()).or(of_all.as_ref()) else { return Ok(()) };
+        let record = standing.seen_from(&site_of(self.nodes).await?, of_all.as_ref());
+        ensure!(goes_on_to_home(&record, self.takes_over), owner.refusal(archive));
+        Ok(())
     }
 }
 

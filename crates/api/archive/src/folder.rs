@@ -15,14 +15,36 @@ use tempfile::{NamedTempFile, TempPath};
 
 /// A file is written under its name, this mark and a number, and is then renamed.
 const DRAFT_MARK: char = '#';
+/// An empty folder of this name says that a command has made the one around it, which therefore is no mount point.
+const MADE_MARK: &str = ".made-for-an-archive";
 
-/// Makes a folder and its missing parents, which only their owner can enter. Returns the highest of those that it has made.
-pub fn create(folder: &Path) -> io::Result<Option<PathBuf>> {
+/// Makes a folder and its missing parents, which only their owner can enter.
+pub fn create(folder: &Path) -> io::Result<()> {
     let folder = std::path::absolute(folder)?;
     let missing: Vec<&Path> = folder.ancestors().take_while(|it| !it.exists()).collect();
     DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-    missing.iter().try_for_each(|it| sync_parent(it))?;
-    missing.last().map(|it| it.canonicalize()).transpose()
+    missing.iter().try_for_each(|it| sync_parent(it))
+}
+
+/// Makes an archive's folder, and marks the highest that is new. A command that repeats a killed one finds the mark too.
+pub fn create_marked(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    if let Some(highest) = folder.ancestors().take_while(|it| !it.exists()).last() {
+        create(&highest.join(MADE_MARK))?;
+    }
+    create(&folder)
+}
+
+pub fn is_marked_as_made(folder: &Path) -> bool {
+    folder.join(MADE_MARK).is_dir()
+}
+
+/// An archive that has its root needs no mark in or above it.
+pub fn unmark_as_made(folder: &Path) {
+    std::path::absolute(folder)
+        .iter()
+        .flat_map(|it| it.ancestors())
+        .for_each(|it| _ = fs::remove_dir(it.join(MADE_MARK)));
 }
 
 /// Of this folder and those around it, the highest that has at most `most_strays` files at any depth, no node's data, and no

@@ -14,6 +14,7 @@ use crate::ownership::{Intent, Knowledge, Local, Site, State, Tenure, Verdict, d
 use crate::plan::{ask_cluster, describe, plan, take_step};
 use crate::reader::Reader;
 use crate::record::{Owner, Standing};
+use crate::restore::inherit_holds;
 use crate::standing::state_of;
 use crate::store::{Archive, COLLECTIONS_AT_ONCE, READS_AT_ONCE};
 use crate::take::{RestoreOptions, Taking};
@@ -44,7 +45,7 @@ pub struct SecondSite<'a> {
     pub(crate) archive: &'a Archive,
     pub(crate) options: RestoreOptions,
     pub(crate) known: Followers,
-    archive_owner: Option<Owner>,
+    pub(crate) archive_owner: Option<Owner>,
 }
 
 /// The followers of the archive, however its location was spelt.
@@ -167,6 +168,7 @@ impl<'a> SecondSite<'a> {
             let is_renewed = follower.is_some_and(|it| !it.is_closed && seal.through > it.through);
             return Ok((Followed::Unchanged, is_renewed.then(|| seal.clone())));
         }
+        self.inherit_holds(reader, ending.as_ref()).await?;
         if !self.is_to_take(reader, ending.as_ref()).await? {
             return Ok((Followed::Unchanged, None));
         }
@@ -181,6 +183,21 @@ impl<'a> SecondSite<'a> {
             _ => self.take(reader, ending.as_ref(), follower).await?,
         };
         Ok((followed, None))
+    }
+
+    /// A collection that is closed elsewhere has no follower, but its own archive may lack some of its holds.
+    pub(crate) async fn inherit_holds(&self, reader: &Reader, ending: Option<&Ending>) -> Result<()> {
+        let Some(ending @ Ending { closure: Some(closure), .. }) =
+            ending.filter(|it| it.elsewhere().is_some())
+        else {
+            return Ok(());
+        };
+        let known = self.known.inherited.get(&ending.collection).filter(|it| it.0 == reader.seal().created);
+        if known.map_or(closure.holds.is_empty(), |it| closure.through <= it.1) {
+            return Ok(());
+        }
+        self.require_trust_in_ending(reader, ending).await?;
+        inherit_holds(self.nodes, reader, ending).await
     }
 
     async fn take(
@@ -214,7 +231,7 @@ impl<'a> SecondSite<'a> {
     }
 
     /// If nothing is taken from the seal, which may be from before a rotation, an ending by a key in use is enough.
-    async fn require_trust_in_ending(&self, reader: &Reader, ending: &Ending) -> Result<()> {
+    pub(crate) async fn require_trust_in_ending(&self, reader: &Reader, ending: &Ending) -> Result<()> {
         match self.options.trust.is_in_use(self.nodes, &ending.signer, &ending.signature).await? {
             true => Ok(()),
             false => self.require_trust(reader, Some(ending)).await,

@@ -28,7 +28,7 @@ pub enum Site {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Record {
     pub state: State,
-    /// The site that has taken this collection over.
+    /// The site that has taken this collection over, unless the whole archive has been taken over since.
     pub owner: Option<Site>,
     /// The site that has taken the whole archive over. It owns the collections that have no owner of their own.
     pub archive_owner: Option<Site>,
@@ -138,6 +138,12 @@ impl Knowledge {
     }
 }
 
+impl Local {
+    fn lacks_writes_from_elsewhere(&self) -> bool {
+        self.newest != Knowledge::Signed && !self.has_writes_from_elsewhere
+    }
+}
+
 impl Record {
     pub fn is_of(&self, site: Site) -> bool {
         self.owner.or(self.archive_owner) == Some(site)
@@ -165,15 +171,15 @@ fn bar(record: &Record, local: &Local) -> Option<Refusal> {
         && local.tenure != Tenure::Dropped
     {
         Some(Refusal::LostDrop)
-    } else if record.is_of(Site::This) {
+    } else if record.owner == Some(Site::This) {
         None
     } else if local.is_drill && local.newest != Knowledge::Signed {
         Some(Refusal::Drill)
     } else if record.state == State::Closed && record.closed_by == Some(Site::Other) {
-        Some(Refusal::OnlyCopy)
+        // To own the archive shows that the other site is gone, but not that this one's copy is the right one.
+        (!record.is_of(Site::This)).then_some(Refusal::OnlyCopy)
     } else {
-        let is_outdated = local.newest != Knowledge::Signed && !local.has_writes_from_elsewhere;
-        (record.state == State::Elsewhere && is_outdated).then_some(Refusal::Outdated)
+        (record.state == State::Elsewhere && local.lacks_writes_from_elsewhere()).then_some(Refusal::Outdated)
     }
 }
 
@@ -230,6 +236,22 @@ fn follow(record: &Record, local: &Local) -> Verdict {
     let is_gone =
         matches!(record.state, State::Elsewhere | State::Dropped) && local.tenure != Tenure::Follower;
     if is_own || is_gone { Verdict::Leave } else { Verdict::Take }
+}
+
+/// Whether a site that is promoted with the whole archive has the collection, but not as a follower and not as the record has it.
+pub fn is_passed_over(record: &Record, local: &Local) -> bool {
+    let is_outdated = match record.state {
+        State::Open | State::Closed => !local.newest.is_seen(),
+        State::Elsewhere => local.tenure != Tenure::None && local.lacks_writes_from_elsewhere(),
+        State::Dropped => false,
+    };
+    record.owner != Some(Site::This) && local.newest != Knowledge::Signed && (local.is_drill || is_outdated)
+}
+
+/// Whether a backup into the record's archive goes on to the one that the collection is closed into. A site that has been
+/// replaced would release holds there, and nothing may have shut it out of that.
+pub fn goes_on_to_home(record: &Record, has_word: bool) -> bool {
+    has_word || !record.is_of(Site::Other)
 }
 
 /// What a cluster's log has of an archive's keys and grants.

@@ -3,21 +3,23 @@
 //! A command that is run again learns of an archive only from its followers. So all that could be left out, new collections and
 //! revocations, is taken before the first follower is promoted.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tideline_api::{CollectionState, Seal};
+use futures::{StreamExt, stream};
+use tideline_api::{CollectionState, Ending, Seal};
 use tideline_client::{CollectionBody, Failover};
 
 use crate::access::{self, AccessTaken};
 use crate::backup::{BackupOptions, backup};
 use crate::follow::{Followed, SecondSite};
-use crate::plan::{describe, repeat, take_step};
+use crate::ownership::{Intent, is_passed_over};
+use crate::plan::{ask_cluster, describe, repeat, take_step};
 use crate::reader::Reader;
-use crate::record::Owner;
+use crate::store::{Archive, COLLECTIONS_AT_ONCE, is_of_store};
 use crate::take::Taking;
-use crate::wire::{AccessPurpose, Step, TakeAccess};
+use crate::wire::{AccessPurpose, Followers, FollowersRequest, Step, TakeAccess};
 
 /// A first site that is still up may end a backup while a promotion takes the one before.
 const TRIES: u32 = 6;
@@ -29,6 +31,26 @@ pub struct TakenOver {
     /// The follower has every write that the first site had at this time.
     pub known_until: Option<String>,
     pub own_seal: Option<Seal>,
+}
+
+/// What has become of the archive's collections that had no follower.
+#[derive(Default)]
+pub struct Enlisted {
+    pub followers: Vec<String>,
+    /// These are closed into other archives, whose locations come with them.
+    pub elsewhere: Vec<(String, String)>,
+    /// The cluster has other copies under these names, such as a drill's.
+    pub passed_over: Vec<String>,
+    /// These are closed or dropped, and can't be taken. A restore can bring them later, so they keep no open one waiting.
+    pub failed: Vec<(String, anyhow::Error)>,
+}
+
+enum Look {
+    Enlisted,
+    Elsewhere(String),
+    PassedOver,
+    Failed(anyhow::Error),
+    Nothing,
 }
 
 impl SecondSite<'_> {
@@ -47,35 +69,80 @@ impl SecondSite<'_> {
 
     /// Keeps every other site from adding to the archive, and has the commands that follow it here stop.
     pub async fn claim_archive(&self) -> Result<()> {
-        self.archive.pass_to(Owner::new(&self.known.site, self.known.position)).await
+        self.archive.pass_to(&self.known.site, self.known.position).await
     }
 
-    /// Makes followers of the archive's collections that are newer than this site's last look, and returns their names. They
-    /// have no documents yet.
-    pub async fn enlist_new_collections(&self) -> Result<Vec<String>> {
+    /// Makes followers of the archive's collections that are newer than this site's last look. They have no documents yet.
+    pub async fn enlist_new_collections(&self) -> Result<Enlisted> {
         let own = repeat(self.nodes, |node| async move { node.collections().await }).await?;
-        let (own, mut names) =
-            (BTreeSet::from_iter(own.into_iter().map(|it| it.name)), self.archive.folders().await?);
-        names.retain(|name| !own.contains(name) && !self.known.followers.contains_key(name));
-        let mut enlisted = Vec::new();
-        for name in self.archive.contents_of(names).await?.0 {
-            if self.enlist(&name).await.with_context(|| name.clone())? {
-                enlisted.push(name);
+        let own = BTreeMap::from_iter(own.into_iter().map(|it| (it.name, it.follows.is_some())));
+        let (mut names, mut found) = (self.archive.folders().await?, Enlisted::default());
+        names.retain(|name| own.get(name) != Some(&true));
+        let look = |name: String| async {
+            let look = self.enlist(&name, own.contains_key(&name)).await;
+            (name, look)
+        };
+        let names = self.archive.contents_of(names).await?.0;
+        let looks: Vec<_> = stream::iter(names).map(look).buffered(COLLECTIONS_AT_ONCE).collect().await;
+        for (name, look) in looks {
+            match look {
+                Ok(Look::Enlisted) => found.followers.push(name),
+                Ok(Look::Elsewhere(location)) => found.elsewhere.push((name, location)),
+                Ok(Look::PassedOver) => found.passed_over.push(name),
+                Ok(Look::Failed(error)) => found.failed.push((name, error)),
+                Ok(Look::Nothing) => {}
+                Err(error) => return Err(error.context(name)),
             }
         }
-        Ok(enlisted)
+        Ok(found)
     }
 
-    async fn enlist(&self, name: &str) -> Result<bool> {
+    async fn enlist(&self, name: &str, is_in_cluster: bool) -> Result<Look> {
         let reader = &self.archive.reader(name).await?;
         let ending = reader.ending().await?;
-        let (nodes, ending, options) = (self.nodes, ending.as_ref(), &self.options);
-        if !self.is_to_take(reader, ending).await? {
-            return Ok(false);
+        match self.enlist_record(reader, ending.as_ref(), is_in_cluster).await {
+            Err(error) if ending.is_some() && !is_of_store(&error) => Ok(Look::Failed(error)),
+            look => look,
+        }
+    }
+
+    async fn enlist_record(
+        &self,
+        reader: &Reader,
+        ending: Option<&Ending>,
+        is_in_cluster: bool,
+    ) -> Result<Look> {
+        let (nodes, options) = (self.nodes, &self.options);
+        self.inherit_holds(reader, ending).await?;
+        if is_in_cluster {
+            let standing = reader.standing().await?;
+            let local = reader.compare(nodes, &standing, Intent::RecordEnd).await?.local;
+            if is_passed_over(&standing.seen_from(&self.known.site, self.archive_owner.as_ref()), &local) {
+                return Ok(Look::PassedOver);
+            }
+        }
+        if is_in_cluster || !self.is_to_take(reader, ending).await? {
+            return Ok(ending
+                .and_then(Ending::elsewhere)
+                .map_or(Look::Nothing, |it| Look::Elsewhere(it.to_owned())));
         }
         self.require_trust(reader, ending).await?;
         let taking = Taking { nodes, reader, ending, stays_closed: ending.is_some(), options };
-        self.begin(&taking, None).await.map(|_| true)
+        self.begin(&taking, None).await.map(|_| Look::Enlisted)
+    }
+
+    /// Takes a collection over in the other archive that it is closed into, where the first site could else release its holds.
+    pub async fn claim_elsewhere(&self, name: &str, location: &str) -> Result<()> {
+        let (pointer, home) = (self.archive.reader(name).await?, Archive::open(location)?);
+        let ending = pointer.ending().await?.filter(|it| it.elsewhere() == Some(location));
+        self.require_trust_in_ending(&pointer, &ending.context("the first site has gone on with it")?)
+            .await?;
+        let (sealed, found) = (pointer.stored_seal(), home.reader(name).await?);
+        anyhow::ensure!(
+            found.seal().created == sealed.created && found.seal().signers.contains(&sealed.signer),
+            "it has another collection of that name"
+        );
+        home.pass_collection_to(name, &self.known.site).await.map(drop)
     }
 
     /// Takes a collection's newest backup, and replaces that with one of this site, which the first site can't continue.
@@ -134,4 +201,10 @@ async fn signatures(reader: &Reader) -> Result<(String, Option<String>)> {
 /// Lets a follower take writes. This leaves its archive alone, and after a drill the collection can't add to that.
 pub async fn promote(nodes: &Failover, name: &str, is_drill: bool) -> Result<CollectionBody> {
     take_step(nodes, name, if is_drill { &Step::PromoteForDrill } else { &Step::Promote }).await
+}
+
+/// The cluster's collections that are still as a drill has left them.
+pub async fn left_from_drills(nodes: &Failover) -> Result<Vec<String>> {
+    let request = FollowersRequest { archive: String::new(), further: Vec::new(), names_changed_at: None };
+    Ok(ask_cluster::<Followers>(nodes, ["restore", "followers"], &request).await?.drills)
 }

@@ -1,5 +1,7 @@
 //! What the records of a collection and of the root hold. A collection's has its last complete backup, and what has become of that.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -39,6 +41,10 @@ pub(crate) struct Owner {
     /// What the site had dropped by this position of its log were only outdated copies.
     #[serde(default)]
     pub after: Snapshot,
+    /// It rises each time that the whole archive passes to another site. A collection's owner has that of the archive's owner
+    /// at the time, and so counts only until the next.
+    #[serde(default)]
+    pub turn: u64,
 }
 
 impl<'a> Record<'a> {
@@ -74,6 +80,10 @@ pub(crate) struct Expected {
     pub(crate) record: Newest,
     /// Whether the root's recipients are those that this cluster has named.
     pub(crate) is_vouched_for: bool,
+    /// The ids that the log has for this location. It has none before cluster version 8.
+    pub(crate) logged_ids: BTreeSet<String>,
+    /// Which of those has each closed collection, where the log knows that.
+    pub(crate) homes: BTreeMap<String, String>,
 }
 
 pub(crate) fn version_of(json: &[u8]) -> Result<u32> {

@@ -87,7 +87,9 @@ pub async fn restore_ending(
     let reader = &archive.reader(name).await?;
     let (seal, Some(ending)) = (reader.seal(), reader.ending().await?) else { return Ok(None) };
     options.trust.require_of_ending(nodes, &ending, seal).await?;
-    inherit_holds(nodes, reader, &ending).await?;
+    if ending.closure.as_ref().is_some_and(|it| !it.holds.is_empty()) {
+        inherit_holds(nodes, reader, &ending).await?;
+    }
     if verdict_on(Some(&ending), Intent::RestoreAll, options) == Verdict::Leave {
         return Ok(Some(ending));
     }
@@ -112,10 +114,7 @@ pub async fn restore_ending(
 }
 
 /// Tells the cluster of the holds in an ending, since the collection's documents may come from another archive.
-async fn inherit_holds(nodes: &Failover, reader: &Reader, ending: &Ending) -> Result<()> {
-    if ending.closure.as_ref().is_none_or(|it| it.holds.is_empty()) {
-        return Ok(());
-    }
+pub(crate) async fn inherit_holds(nodes: &Failover, reader: &Reader, ending: &Ending) -> Result<()> {
     let step = Step::InheritHolds { seal: reader.seal().clone().into(), ending: ending.clone().into() };
     let body = &serde_json::to_vec(&step)?;
     repeat(nodes, |node| async move {

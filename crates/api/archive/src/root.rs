@@ -4,7 +4,7 @@
 //! cluster's log remembers the ids that each location has had, and any other archive there is refused until it is called new.
 //! A mount point without its mount is a folder with a few stray files at most. One of those is refused too if an archive has been beneath it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -53,6 +53,9 @@ pub struct KnownArchives {
     pub is_used: bool,
     /// Whether it may have done so before it recorded that, and the doubt is reason enough to refuse a bare folder.
     pub may_be_used: bool,
+    /// The collections that are closed into one of those ids, each with that.
+    #[serde(default)]
+    pub homes: BTreeMap<String, String>,
 }
 
 impl ArchiveRequest {
@@ -116,22 +119,42 @@ impl Archive {
     ) -> Result<Expected> {
         let question = ArchiveRequest { is_for_closing, ..self.question()? };
         // The log comes first, since it learns an id only after the root has it.
-        let known = from_version_7::ask(nodes, &question).await?;
+        let mut known = from_version_7::ask(nodes, &question).await?;
         let (root, record) = self.settle_root(&question, &known, recipients).await?;
-        let of_root = |ids: Vec<(String, _)>| ids.into_iter().find(|it| it.0 == root.id).map(|it| it.1);
-        let (logged, named) = (Vec::from_iter(known.ids.into_iter().map(of_root)), digest_of(recipients));
+        if let Some(folder) = self.folder_of(ROOT) {
+            folder::unmark_as_made(&folder);
+        }
+        let of_root = |ids: &Vec<(String, Option<String>)>| {
+            ids.iter().find(|it| it.0 == root.id).map(|it| it.1.clone())
+        };
+        let (logged, named) = (Vec::from_iter(known.ids.iter().map(of_root)), digest_of(recipients));
         let is_news = |it: &Option<_>| it.as_ref().is_none_or(|logged| named.is_some() && *logged != named);
         if is_for_closing || logged.iter().any(is_news) {
             let (id, recipients) = (Some(root.id.clone()), named.clone());
-            from_version_7::ask(nodes, &ArchiveRequest { id, recipients, ..question }).await?;
+            known = from_version_7::ask(nodes, &ArchiveRequest { id, recipients, ..question }).await?;
         }
         self.first_id.get_or_init(|| root.id.clone());
         Ok(Expected {
             is_vouched_for: named.or(logged.into_iter().flatten().flatten().next())
                 == digest_of(&root.recipients),
+            logged_ids: known.ids.into_iter().flatten().map(|it| it.0).collect(),
+            homes: known.homes,
             root,
             record,
         })
+    }
+
+    /// The id of the expected archive, if the cluster's log has that.
+    pub(crate) fn logged_id(&self) -> Option<String> {
+        self.expected.get().and_then(|it| it.logged_ids.get(&it.root.id)).cloned()
+    }
+
+    /// Whether the collection, which is closed into that location, is in this very archive. Disks may take turns there.
+    pub(crate) fn is_home_of(&self, name: &str, location: &str) -> bool {
+        let is_its_disk = |Expected { root, logged_ids, homes, .. }: &Expected| {
+            homes.get(name).map_or(logged_ids.len() < 2, |id| *id == root.id)
+        };
+        self.is_at(location) && self.expected.get().is_none_or(is_its_disk)
     }
 
     /// Has the cluster remember that there is an archive here, before it has written to that.
@@ -205,11 +228,11 @@ impl Archive {
             self.location,
             if found.is_some() { "holds another archive than any" } else { "lacks the archive" }
         );
-        // Mere doubt stops only a folder without any file. One that this command has made was no mount point.
+        // Mere doubt stops only a folder without any file. One that a command has made was no mount point.
         let real = Path::new(question.real.as_ref().unwrap_or(&question.location));
         let is_in_doubt = known.may_be_used && question.bare_folder.is_some();
         let empty = is_in_doubt.then(|| folder::bare_around(real, 0, &[])).flatten();
-        if let Some(bare) = empty.filter(|&it| self.made.as_deref() != Some(it)).map(Path::display) {
+        if let Some(bare) = empty.filter(|&it| !folder::is_marked_as_made(it)).map(Path::display) {
             bail!(
                 "{bare} is empty, as it would be without its mount, and nothing has recorded where this cluster's backups \
                  went before its upgrade. Is it mounted? If this is to be a new archive, give --new-archive once"
@@ -283,7 +306,8 @@ mod tests {
         let archive = Archive::create(mount.to_str().unwrap()).unwrap();
         let (question, known, recipients) = Default::default();
         let (root, record) = archive.settle_root(&question, &known, &recipients).await.unwrap();
-        _ = archive.expected.set(Expected { root, record, is_vouched_for: true });
+        let (logged_ids, homes) = Default::default();
+        _ = archive.expected.set(Expected { root, record, is_vouched_for: true, logged_ids, homes });
         std::fs::rename(&mount, machine.path().join("share")).unwrap();
         std::fs::create_dir(&mount).unwrap();
 

@@ -11,7 +11,7 @@ use crate::reader::Reader;
 use crate::wire::Stretch;
 
 /// Fails unless the sealed collection has the archive's hash chain at the archive's last write, and its signing keys
-/// and attributes.
+/// and attributes. Positions jump at a force, so a higher one shows none of that. The module `ownership` sees to the holds.
 pub async fn require_sequel(old: &Reader, seal: &Seal, copier: &Copier<'_>) -> Result<()> {
     let (location, collection) = (old.location(), &seal.collection);
     let refusal =
@@ -21,11 +21,6 @@ pub async fn require_sequel(old: &Reader, seal: &Seal, copier: &Copier<'_>) -> R
     if let Some(record) = record_missing_from(seal, old) {
         bail!("{refusal}: only the archive has {record}. Back up into a new one");
     }
-    // Positions jump at a force, so a higher one doesn't show that the cluster has all that the archive has.
-    ensure!(
-        !copier.plan.given_up.iter().any(|&(first, last)| (first..=last).contains(&old.seal().through)),
-        "{refusal}: it was sealed in a stretch that a forced recovery has given up. Back up into a new one"
-    );
     // The new seal vouches for the old files without reading them.
     ensure!(
         seal.signers.contains(&old.seal().signer),

@@ -60,6 +60,8 @@ pub(crate) struct Newest {
     pub bytes: Option<Bytes>,
     /// Whether the series has no record, but has had one.
     pub is_lost: bool,
+    /// Whether record 0 is still there beside this one, so that an earlier release can go on using the folder.
+    pub is_beside_first: bool,
     /// The highest number of any record or claim.
     highest: u64,
     /// The number of the newest numbered record, which record 0 may have superseded.
@@ -147,7 +149,9 @@ pub(crate) async fn newest(shelf: &impl Shelf) -> Result<Newest> {
             Some(bytes) if bytes == STUB && !has_seen_stub => has_seen_stub = true,
             Some(bytes) if bytes == STUB => return Ok(Newest { is_lost: true, ..found }),
             Some(bytes) => {
-                let found = Newest { bytes: Some(bytes.into()), ..found };
+                let is_beside_first =
+                    number > 0 && listing.unnumbered_bytes.is_some_and(|it| it != STUB.len() as u64);
+                let found = Newest { bytes: Some(bytes.into()), is_beside_first, ..found };
                 if !listing.has_lost_its_stub() {
                     return Ok(found);
                 }
@@ -186,6 +190,7 @@ pub(crate) async fn append(shelf: &impl Shelf, base: &Newest, bytes: Bytes) -> R
                 number,
                 bytes: Some(bytes.clone()),
                 is_lost: false,
+                is_beside_first: false,
                 highest: number,
                 listed: number,
             })?;

@@ -24,9 +24,15 @@ pub(crate) const MOST_TRIES: usize = 8;
 pub(crate) const TAKE_OVER: &str = "run `tideline backup --take-over` if that cluster is gone for good";
 
 impl Owner {
-    pub fn new(site: &str, after: Snapshot) -> Self {
+    /// A collection's owner, in an archive that has this one.
+    pub fn new(site: &str, archive_owner: Option<&Self>) -> Self {
         let promoted_at = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-        Self { site: site.to_owned(), promoted_at, after }
+        Self {
+            site: site.to_owned(),
+            promoted_at,
+            after: Snapshot(0),
+            turn: archive_owner.map_or(0, |it| it.turn),
+        }
     }
 
     pub fn seen_from(&self, site: &str) -> Site {
@@ -52,11 +58,16 @@ pub(crate) fn state_of(ending: Option<&Ending>) -> State {
 }
 
 impl Standing {
+    /// Its owner, unless the whole archive has been taken over since.
+    pub fn owner_under(&self, archive_owner: Option<&Owner>) -> Option<&Owner> {
+        self.owner.as_ref().filter(|it| archive_owner.is_none_or(|of_all| of_all.turn <= it.turn))
+    }
+
     pub fn seen_from(&self, site: &str, archive_owner: Option<&Owner>) -> Record {
         let closure = self.ending.as_ref().and_then(|it| it.closure.as_ref());
         Record {
             state: state_of(self.ending.as_ref()),
-            owner: self.owner.as_ref().map(|it| it.seen_from(site)),
+            owner: self.owner_under(archive_owner).map(|it| it.seen_from(site)),
             archive_owner: archive_owner.map(|it| it.seen_from(site)),
             closed_by: closure.map(|it| if it.site == site { Site::This } else { Site::Other }),
             ..Record::default()
@@ -72,8 +83,10 @@ impl Archive {
     }
 
     /// Keeps every other site from adding to the archive, unless this one does so already.
-    pub(crate) async fn pass_to(&self, owner: Owner) -> Result<()> {
+    pub(crate) async fn pass_to(&self, site: &str, after: Snapshot) -> Result<()> {
         let newest = self.newest(ROOT, PROMOTED).await?;
+        // A damaged record still has its number, which is no lower than its turn.
+        let owner = Owner { after, turn: newest.number + 1, ..Owner::new(site, None) };
         let known = newest.bytes.as_ref().and_then(|json| serde_json::from_slice::<Owner>(json).ok());
         let known = known.filter(|it| it.site == owner.site);
         if known.is_none() || !newest.is_settled() {
@@ -87,7 +100,9 @@ impl Archive {
         let (standing, owner) = (Standing::default(), self.owner().await?);
         let record = standing.seen_from(site, owner.as_ref());
         match (decide(&record, &Local::default(), Intent::BackUp, takes_over), owner) {
-            (Verdict::TakeOver, _) => Ok(Standing { owner: Some(Owner::new(site, Snapshot(0))), ..standing }),
+            (Verdict::TakeOver, owner) => {
+                Ok(Standing { owner: Some(Owner::new(site, owner.as_ref())), ..standing })
+            }
             (Verdict::Refuse(_), Some(owner)) => Err(owner.refusal(self)),
             _ => Ok(standing),
         }
@@ -97,7 +112,7 @@ impl Archive {
 /// Takes the whole archive from another site that has been promoted, if there is one.
 pub async fn take_archive_over(nodes: &Failover, archive: &Archive) -> Result<()> {
     if archive.owner().await?.is_some() {
-        archive.pass_to(Owner::new(&site_of(nodes).await?, Snapshot(0))).await?;
+        archive.pass_to(&site_of(nodes).await?, Snapshot(0)).await?;
     }
     Ok(())
 }
@@ -132,7 +147,7 @@ impl Reader {
 
     /// Release 0.9.0 kept it in a file beside the manifest.
     pub(crate) async fn owner(&self) -> Result<Option<Owner>> {
-        if self.record.number > 0 {
+        if self.record.number > 0 && (self.standing.owner.is_some() || !self.record.is_beside_first) {
             return Ok(self.standing.owner.clone());
         }
         let json = self.archive.get(&self.seal().collection, PROMOTED).await?;
@@ -143,27 +158,37 @@ impl Reader {
         EndingRequest { seal: self.stored_seal().clone(), through: self.seal().through }
     }
 
+    /// Asks what the cluster's log has of this record.
+    pub(crate) async fn compare(
+        &self,
+        nodes: &Failover,
+        standing: &Standing,
+        intent: Intent,
+    ) -> Result<StandingReply> {
+        let request = &StandingRequest { backup: self.ending_request(), ending: standing.ending.clone() };
+        match repeat(nodes, |node| ask(node, &self.seal().collection, "standing", request)).await {
+            Err(failure) if failure.code() == Some(ErrorCode::NotFound) => {
+                from_version_7::standing(nodes, self, standing.ending.as_ref(), intent).await
+            }
+            reply => Ok(serde_json::from_slice(&reply?)?),
+        }
+    }
+
     /// Returns the standing for this record's successor, which has no ending yet. There is none if the record can stay, and
     /// this fails if it must.
     pub(crate) async fn next_standing(&self, nodes: &Failover, wish: Wish) -> Result<Option<Standing>> {
         let (standing, archive_owner) = (self.standing().await?, self.archive.owner().await?);
-        let request = &StandingRequest { backup: self.ending_request(), ending: standing.ending.clone() };
-        let reply = repeat(nodes, |node| ask(node, &self.seal().collection, "standing", request)).await;
-        let StandingReply { site, local, dropped_at } = match reply {
-            Err(failure) if failure.code() == Some(ErrorCode::NotFound) => {
-                from_version_7::standing(nodes, self, standing.ending.as_ref(), wish.intent).await?
-            }
-            reply => serde_json::from_slice(&reply?)?,
-        };
-        let owner = standing.owner.as_ref().or(archive_owner.as_ref());
+        let StandingReply { site, local, dropped_at } = self.compare(nodes, &standing, wish.intent).await?;
+        let own_owner = standing.owner_under(archive_owner.as_ref());
+        let owner = own_owner.or(archive_owner.as_ref());
         let record = Record {
             is_home: wish.is_home,
             outdates_the_drop: owner.is_some_and(|it| it.site == site && dropped_at <= Some(it.after)),
             ..standing.seen_from(&site, archive_owner.as_ref())
         };
         let owner = match decide(&record, &local, wish.intent, wish.takes_over) {
-            Verdict::Write => standing.owner,
-            Verdict::TakeOver => Some(Owner::new(&site, Snapshot(0))),
+            Verdict::Write => own_owner.cloned(),
+            Verdict::TakeOver => Some(Owner::new(&site, archive_owner.as_ref())),
             Verdict::Take | Verdict::Leave => return Ok(None),
             Verdict::Yield => bail!(Yielded),
             Verdict::Refuse(refusal) => return Err(self.refusal(refusal, owner, standing.ending.as_ref())),
@@ -212,11 +237,13 @@ impl Archive {
     pub(crate) async fn pass_collection_to(&self, name: &str, site: &str) -> Result<Reader> {
         for _ in 0..MOST_TRIES {
             let reader = self.reader(name).await?;
-            let standing = reader.standing().await?;
-            let passed = match standing.owner.as_ref().is_some_and(|it| it.site == site) {
+            let (standing, of_all) = (reader.standing().await?, self.owner().await?);
+            let passed = match standing.owner_under(of_all.as_ref()).is_some_and(|it| it.site == site) {
                 true => reader.settled().await,
                 false => {
-                    reader.succeed(Standing { owner: Some(Owner::new(site, Snapshot(0))), ..standing }).await
+                    reader
+                        .succeed(Standing { owner: Some(Owner::new(site, of_all.as_ref())), ..standing })
+                        .await
                 }
             };
             if !passed.as_ref().is_err_and(|error| error.is::<Overtaken>()) {

@@ -50,8 +50,6 @@ pub struct Archive {
     /// The id that the command has found first, for a cluster that remembers none.
     pub(crate) first_id: Arc<OnceLock<String>>,
     pub(crate) is_called_new: bool,
-    /// The highest folder that [`Self::create`] has made.
-    pub(crate) made: Option<PathBuf>,
     pub(crate) is_noted_as_read: Arc<OnceCell<()>>,
     /// How many files a check holds.
     pub(crate) files_at_once: usize,
@@ -88,7 +86,6 @@ impl Archive {
             expected,
             first_id,
             is_called_new: false,
-            made: None,
             is_noted_as_read: Arc::default(),
             files_at_once: FILES_AT_ONCE,
             location: location.to_owned(),
@@ -166,12 +163,11 @@ impl Archive {
 
     /// Like [`Self::open`], but creates the folder if it doesn't exist.
     pub fn create(location: &str) -> Result<Self> {
-        let mut made = None;
         if !location.starts_with("s3://") {
             ensure!(!location.contains("://"), "{location} is neither a folder nor s3://bucket/prefix");
-            made = folder::create(location.as_ref()).with_context(|| format!("can't make {location}"))?;
+            folder::create_marked(location.as_ref()).with_context(|| format!("can't make {location}"))?;
         }
-        Ok(Self { made, ..Self::open(location)? })
+        Self::open(location)
     }
 
     /// Like [`Self::create`], for the only copy of a collection. It fails if that would go with a node's data.

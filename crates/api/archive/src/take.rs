@@ -97,8 +97,12 @@ impl Taking<'_> {
         if begun.state == CollectionState::Open && !begun.restoring {
             take_step(nodes, &seal.collection, &Step::BeginClosing).await?;
         }
-        let close =
-            Step::Close { seal: seal.clone().into(), archive: self.reader.archive.address()?, ending: None };
+        let close = Step::Close {
+            seal: seal.clone().into(),
+            archive: self.reader.archive.address()?,
+            id: None,
+            ending: None,
+        };
         take_step(nodes, &seal.collection, &close).await.map(drop)
     }
 

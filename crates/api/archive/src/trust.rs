@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use tideline_api::{AccessRecord, Ending, Seal, SignerList};
+use tideline_api::{AccessRecord, Ending, KeyEndBody, Seal, SignerList};
 use tideline_client::Failover;
 use tokio::sync::OnceCell;
 
@@ -99,5 +99,86 @@ impl Trust {
              Give its cluster's list of keys with --signers FILE. Or, if the backup printed this key or you trust the \
              archive's storage, add --signer {signer}"
         )
+    }
+}
+
+/// Whether an earlier seal says nothing that the cluster's `own` contradicts, so that it is true whoever has signed it. Its holds
+/// give way to those of an ending, and its documents are checked against its hash chain.
+pub fn agrees_with(earlier: &Seal, own: &Seal) -> bool {
+    let lost_by_then = |seal: &Seal| {
+        let begun = seal.lost.iter().filter(|it| it.0 <= earlier.through);
+        Vec::from_iter(begun.map(|it| (it.0, it.1.min(earlier.through))))
+    };
+    let is_true = |(key, end): (&String, &KeyEndBody)| {
+        own.ends.as_ref().and_then(|ends| ends.get(key)).is_some_and(|known| {
+            (end.last_write, &end.chain) == (known.last_write, &known.chain)
+                && end.in_use_through <= known.in_use_through
+        })
+    };
+    (
+        earlier.version,
+        earlier.created,
+        earlier.last_write,
+        &earlier.chain,
+        &earlier.scopes,
+        earlier.vague_through,
+    ) == (own.version, own.created, own.last_write, &own.chain, &own.scopes, own.vague_through)
+        && (earlier.model_sketch.is_empty() || earlier.model_sketch == own.model_sketch)
+        && earlier.added_at.iter().all(|(name, at)| own.added_at.get(name) == Some(at))
+        && earlier.through <= own.through
+        && earlier.settings.clone().into_schema() == own.settings.clone().into_schema()
+        && lost_by_then(earlier) == lost_by_then(own)
+        && earlier.signers.iter().all(|key| own.signers.contains(key))
+        && earlier.ends.as_ref().is_some_and(|ends| ends.iter().all(is_true))
+}
+
+#[cfg(test)]
+mod tests {
+    use tideline_model::Snapshot;
+
+    use super::*;
+
+    fn seal(through: u64, keys: &[&str]) -> Seal {
+        let (last_write, through) = (Snapshot(5), Snapshot(through));
+        let end = KeyEndBody { last_write, chain: "chain".into(), in_use_through: through, retired_at: None };
+        Seal {
+            last_write,
+            through,
+            chain: end.chain.clone(),
+            lost: vec![(Snapshot(1), Snapshot(2))],
+            signers: keys.iter().map(ToString::to_string).collect(),
+            ends: Some(keys.iter().map(|it| (it.to_string(), end.clone())).collect()),
+            ..Seal::default()
+        }
+    }
+
+    #[test]
+    fn a_stolen_key_can_add_nothing_to_a_seal_that_the_log_confirms() {
+        fn end(seal: &mut Seal) -> &mut KeyEndBody {
+            seal.ends.as_mut().unwrap().get_mut("old").unwrap()
+        }
+        let (honest, own) = (seal(7, &["old"]), seal(9, &["new", "old"]));
+        assert!(agrees_with(&honest, &own));
+        let forgeries: [fn(&mut Seal); 14] = [
+            |it| it.created = Snapshot(1),
+            |it| it.last_write = Snapshot(6),
+            |it| it.through = Snapshot(10),
+            |it| it.chain = "another".into(),
+            |it| it.scopes = Some("invented".into()),
+            |it| it.lost.clear(),
+            |it| it.lost.push((Snapshot(3), Snapshot(4))),
+            |it| it.settings.dimensions = Some(8),
+            |it| it.model_sketch = vec![1],
+            |it| it.signers.push("thief".into()),
+            |it| it.ends = None,
+            |it| it.ends = seal(7, &["old", "thief"]).ends,
+            |it| end(it).in_use_through = Snapshot(10),
+            |it| end(it).chain = "another".into(),
+        ];
+        for (index, forge) in forgeries.into_iter().enumerate() {
+            let mut forged = honest.clone();
+            forge(&mut forged);
+            assert!(!agrees_with(&forged, &own), "forgery {index}");
+        }
     }
 }

@@ -156,6 +156,9 @@ pub enum Step {
     Close {
         seal: Box<Seal>,
         archive: String,
+        /// The archive's id, which only a cluster of version 8 takes.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        id: Option<String>,
         /// The record by which another cluster has closed it. Only release 0.9.0 sends it here, while a second site is
         /// being upgraded.
         ending: Option<Box<Ending>>,
@@ -321,6 +324,12 @@ pub struct Followers {
     pub others: BTreeMap<String, String>,
     #[serde(default)]
     pub position: Snapshot,
+    /// For each name whose holds the cluster has inherited, the collection's `created`, and the snapshot as of which it has them.
+    #[serde(default)]
+    pub inherited: BTreeMap<String, (Snapshot, Snapshot)>,
+    /// The collections that were promoted without their archive, and have been backed up into none since.
+    #[serde(default)]
+    pub drills: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

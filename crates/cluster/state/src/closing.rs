@@ -102,6 +102,11 @@ impl ClusterState {
             .map(|(_, id)| self.collections.get(id).unwrap_or_else(|| &self.closed[id]))
     }
 
+    /// The holds that closed collections of these names had in other clusters.
+    pub fn all_inherited_holds(&self) -> impl Iterator<Item = (&String, &DatedHolds)> {
+        self.inherited_holds.iter()
+    }
+
     /// It is `Outdated` if the collection has been given another id, so that the sender looks again.
     pub(crate) fn any_by_id(&self, id: CollectionId) -> Result<&Arc<Collection>, Refusal> {
         match self.closed.get(&id) {
@@ -129,10 +134,10 @@ impl ClusterState {
                 self.require_erased_quarantines(&collection)?;
                 Ok(self.set_stage(at, id, Stage::Closing))
             }
-            (LifeStep::Close { archive, chain, backup, holds }, _) => {
+            (LifeStep::Close { archive, id: archive_id, chain, backup, holds }, _) => {
                 self.close(at, &collection, archive, *chain)?;
                 let closed = self.collection_mut(id);
-                closed.life.closed_backup = *backup;
+                (closed.life.closed_backup, closed.life.closed_into_id) = (*backup, archive_id.clone());
                 let is_news = |it: &&DatedHolds| {
                     collection.is_only_a_copy() && it.through >= collection.known_through()
                 };

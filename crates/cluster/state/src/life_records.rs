@@ -30,6 +30,9 @@ pub struct Life {
     pub changed_at: Snapshot,
     /// Where its documents are, while it is closed or opening.
     pub closed_into: Option<Arc<str>>,
+    /// The id of the archive that it was last closed into, if this cluster has done that under version 8 or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closed_into_id: Option<Arc<str>>,
     /// The archive that it follows, as a second site's copy.
     pub follows: Option<Arc<str>>,
     /// The [`Backup::gist`] of the last backup that it has taken.
@@ -99,6 +102,9 @@ pub enum LifeStep {
     /// Deletes the replicas. The sender has read all writes up to this hash chain back from the archive.
     Close {
         archive: Arc<str>,
+        /// See [`Life::closed_into_id`].
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        id: Option<Arc<str>>,
         chain: Digest,
         /// See [`Life::closed_backup`].
         backup: Option<Digest>,
@@ -129,6 +135,9 @@ pub enum LifeStep {
 
 impl LifeStep {
     pub(crate) fn is_of_version_8(&self) -> bool {
-        matches!(self, Self::PromoteForDrill | Self::TakeHolds(_) | Self::OpenFollower)
+        matches!(
+            self,
+            Self::PromoteForDrill | Self::TakeHolds(_) | Self::OpenFollower | Self::Close { id: Some(_), .. }
+        )
     }
 }

@@ -46,6 +46,7 @@ impl RetentionClient {
     pub(super) fn plan_closing(&mut self) {
         let close = Request::Life(LifeStep::Close {
             archive: ARCHIVE.into(),
+            id: None,
             chain: self.chain_at(self.last_write()),
             backup: None,
             holds: None,

@@ -52,7 +52,18 @@ const CLOSED_APART: &[Action] = &[BackUp(0, 0, false), Follow(1), Write(0), Hold
 const RESTORED: &[Action] = &[Close(0, 0, 3), Restore(1, 0, false), Save];
 const RESTORED_EARLY: &[Action] = &[BackUp(0, 0, false), Restore(1, 0, true), Write(0), Close(0, 1, 3), Save];
 const PROMOTED: &[Action] = &[Close(0, 0, 3), Follow(1), Promote(1, 4), Save];
-const PASTS: [&[Action]; 7] = [OPEN, FOLLOWED, CLOSED, CLOSED_APART, RESTORED, RESTORED_EARLY, PROMOTED];
+const PROMOTED_AND_CLOSED_APART: &[Action] = &[
+    BackUp(0, 0, false),
+    Follow(1),
+    Promote(1, 4),
+    Write(1),
+    Hold(1),
+    Close(1, 1, 3),
+    BackUp(1, 0, false),
+    Save,
+];
+const PASTS: [&[Action]; 8] =
+    [OPEN, FOLLOWED, CLOSED, CLOSED_APART, RESTORED, RESTORED_EARLY, PROMOTED, PROMOTED_AND_CLOSED_APART];
 const COMMANDS: u8 = 5;
 
 #[test]
@@ -78,6 +89,10 @@ fn each_fact_is_needed() {
         (Blind::LostDrop, FOLLOWED, Broken::DropUndone),
         (Blind::Pointer, RESTORED_EARLY, Broken::PointerLost),
         (Blind::FollowersDrop, CLOSED_APART, Broken::FalseEnding),
+        (Blind::Drill, FOLLOWED, Broken::PassedOver),
+        (Blind::Turn, PROMOTED_AND_CLOSED_APART, Broken::FenceCrossed),
+        (Blind::OwnOwner, FOLLOWED, Broken::DrillWrote),
+        (Blind::Replaced, CLOSED_APART, Broken::FenceCrossed),
     ] {
         let scenario = Scenario { past, commands: COMMANDS, blind: Some((blind, promise)) };
         let checker = scenario.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();

@@ -13,7 +13,7 @@ use tideline_model::{Digest, Error};
 use tideline_scheduler::Lane;
 
 use super::Shared;
-use super::seals::{backup_digest, holds_of};
+use super::seals::{backup_digest, holds_of, is_confirmed_by};
 use super::standing::Archived;
 use crate::archiving::site_of;
 use crate::auth::Caller;
@@ -70,7 +70,8 @@ pub async fn sign_ending(
             Writes::Other => return None,
         };
         let (site, through) = (site_of(&cluster_state), cluster_state.position());
-        let vouches = it.life.closed_backup == Some(backup_digest(seal));
+        let vouches = it.life.closed_backup == Some(backup_digest(seal))
+            || writes == Writes::Same && is_confirmed_by(seal, &cluster_state, it);
         Some(Closure { site, elsewhere, holds: holds_of(it), through, vouches })
     });
     let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();

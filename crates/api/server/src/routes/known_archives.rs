@@ -1,6 +1,7 @@
 //! The route by which a command learns whether a location has the archive that the cluster expects there.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
@@ -8,7 +9,7 @@ use axum::extract::State;
 use tideline_api::parse;
 use tideline_archive::{ArchiveRequest, KnownArchives, normalized};
 use tideline_model::{AccessRole, Digest, Error, ErrorCode, Result, Version};
-use tideline_state::{ClusterState, Command, KnownArchive};
+use tideline_state::{ClusterState, Collection, Command, KnownArchive};
 
 use super::Shared;
 use crate::App;
@@ -38,7 +39,7 @@ pub async fn know_archive(
         note(&app, &cluster_state, &request).await?;
         cluster_state = app.node.log.read_index().await?;
     }
-    Ok(json(&known_of(&cluster_state, &request)))
+    Ok(json(&known_of(&cluster_state, &request, &caller)))
 }
 
 async fn note(app: &App, cluster_state: &ClusterState, request: &ArchiveRequest) -> Result<()> {
@@ -81,7 +82,7 @@ fn beneath(folder: &Path) -> Digest {
 }
 
 /// An entry without an id says only that there is some archive.
-fn known_of(cluster_state: &ClusterState, request: &ArchiveRequest) -> KnownArchives {
+fn known_of(cluster_state: &ClusterState, request: &ArchiveRequest, caller: &Caller) -> KnownArchives {
     let ids_at = |location: &String| {
         let here = cluster_state.archives_at(at(location)).filter(|it| !it.id.is_empty());
         here.map(|it| (it.id.clone(), it.recipients.map(|it| it.to_string()))).collect()
@@ -93,8 +94,15 @@ fn known_of(cluster_state: &ClusterState, request: &ArchiveRequest) -> KnownArch
         request.spellings().any(|it| *it == used) || bare.is_some_and(|it| Path::new(&used).starts_with(it))
     };
     let closed_into = cluster_state.all_collections().filter_map(|it| it.life.closed_into.as_deref());
+    let ids: Vec<Vec<_>> = request.spellings().map(ids_at).collect();
+    let home = |it: &Arc<Collection>| {
+        let id = it.life.closed_into.as_ref().and(it.life.closed_into_id.as_deref())?;
+        let is_here = ids.iter().flatten().any(|(known, _)| known == id);
+        (is_here && caller.administers(&it.name)).then(|| (it.name.to_string(), id.to_owned()))
+    };
     KnownArchives {
-        ids: request.spellings().map(ids_at).collect(),
+        homes: cluster_state.all_collections().filter_map(home).collect(),
+        ids,
         is_used: places.any(|it| cluster_state.archives_at(it).next().is_some())
             || closed_into.map(normalized).any(is_here),
         may_be_used: cluster_state.has_unknown_archives()

@@ -81,6 +81,15 @@ pub fn backup_digest(seal: &Seal) -> tideline_model::Digest {
     tideline_model::Digest::of_fields([gist.as_bytes(), files.as_bytes()])
 }
 
+/// Whether the log confirms all that an earlier seal of the collection says.
+pub fn is_confirmed_by(earlier: &Seal, cluster_state: &ClusterState, collection: &Collection) -> bool {
+    let mut then = collection.clone();
+    Arc::make_mut(&mut then.schema)
+        .attributes
+        .retain(|name, _| collection.attribute_added_at(name) <= earlier.through);
+    tideline_archive::agrees_with(earlier, &seal_of(cluster_state, &then))
+}
+
 /// What a seal says of the collection that is to be made from it.
 pub struct Unsealed {
     pub spec: CollectionSpec,

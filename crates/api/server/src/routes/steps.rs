@@ -39,11 +39,12 @@ pub async fn take_step(
     let (node, dated) = (&app.node, Dated(&*name, sent));
     let collection = match step {
         Step::BeginClosing => node.take_step(dated, LifeStep::BeginClosing).await?,
-        Step::Close { seal, archive, ending } => {
+        Step::Close { seal, archive, id, ending } => {
             let holds = ending.map(|ending| dated_holds(&ending, &seal)).transpose()?;
             let chain = own_chain(&app, &name, &seal).await?;
             let (archive, backup) = (checked(archive)?, Some(backup_digest(&seal)));
-            node.take_step(dated, LifeStep::Close { archive, chain, backup, holds }).await?
+            let id = id.map(checked).transpose()?;
+            node.take_step(dated, LifeStep::Close { archive, id, chain, backup, holds }).await?
         }
         Step::TakeHolds { seal, ending, only_adds } => {
             take_holds(&app, dated, &seal, &ending, only_adds).await?
@@ -52,7 +53,12 @@ pub async fn take_step(
             if seal.collection != name {
                 return Err(Error::invalid(format!("seal: it must be of {name:?}")).into());
             }
-            return Ok(json(&node.inherit_holds(&name, dated_holds(&ending, &seal)?).await?));
+            let (holds, cluster_state) = (dated_holds(&ending, &seal)?, node.log.read_index().await?);
+            let found = cluster_state.any_collection(&name).ok();
+            if !found.is_some_and(|it| has_had(&cluster_state, it, &ending, &holds)) {
+                node.inherit_holds(&name, holds).await?;
+            }
+            return Ok(json(&()));
         }
         Step::NoteHoldsArchived(through) => {
             node.take_step(dated, LifeStep::NoteHoldsArchived(through)).await?
@@ -101,6 +107,18 @@ fn dated_holds(ending: &Ending, seal: &Seal) -> Result<DatedHolds> {
     Ok(DatedHolds { created: seal.created, through: closure.through, holds: holds_in(closure) })
 }
 
+/// Whether the collection has had these holds in this cluster, which may have released some since.
+fn has_had(
+    cluster_state: &ClusterState,
+    collection: &Collection,
+    ending: &Ending,
+    dated: &DatedHolds,
+) -> bool {
+    ending.signer.parse().is_ok_and(|key| has_signed(cluster_state, key, dated.through))
+        && dated.through > collection.made_at()
+        && collection.life.follows.is_none()
+}
+
 async fn take_holds(
     app: &App,
     name: Dated<&str>,
@@ -110,10 +128,7 @@ async fn take_holds(
 ) -> Result<Arc<Collection>> {
     let (mut dated, cluster_state) = (dated_holds(ending, seal)?, app.node.log.read_index().await?);
     let found = cluster_state.any_collection(name.0)?;
-    // The collection has had these holds in this cluster, which may have released some since.
-    let is_own =
-        has_signed(&cluster_state, ending.signer.parse()?, dated.through) && dated.through > found.made_at();
-    if is_own && found.life.follows.is_none() {
+    if has_had(&cluster_state, found, ending, &dated) {
         return Ok(found.clone());
     }
     for (label, sealed) in sealed_holds(seal).into_iter().filter(|_| only_adds) {
@@ -192,5 +207,14 @@ fn followers_of(cluster_state: &ClusterState, archive: &str) -> Followers {
         followers,
         others,
         position: cluster_state.position(),
+        inherited: cluster_state
+            .all_inherited_holds()
+            .map(|(name, it)| (name.clone(), (it.created, it.through)))
+            .collect(),
+        drills: cluster_state
+            .all_collections()
+            .filter(|it| it.life.promotion == Some(Promotion::Drill) && it.life.archived.is_empty())
+            .map(|it| it.name.to_string())
+            .collect(),
     }
 }

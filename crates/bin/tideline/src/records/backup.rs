@@ -219,7 +219,8 @@ impl Pass<'_> {
             }
             // Neither archive waits for the other, since the collection's own may be out of reach.
             if let Some(closed) = closed {
-                outcome = outcome.and(endings.archive_holds(closed, Archive::open).await.map(print_any));
+                outcome = outcome
+                    .and(endings.archive_holds(closed, &self.archive, Archive::open).await.map(print_any));
             }
             outcome
                 .inspect_err(|error| eprintln!("{name}: {error:#}"))

@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use tideline_api::CollectionState;
 use tideline_archive::{
-    Archive, COLLECTIONS_AT_ONCE, Closed, Identities, Recipients, RestoreOptions, SecondSite,
+    Archive, COLLECTIONS_AT_ONCE, Closed, Enlisted, Followed, Identities, Recipients, RestoreOptions,
+    SecondSite,
 };
 use tideline_client::{CollectionBody, Failover};
 
@@ -15,6 +16,9 @@ use super::backup::{backup_options, note_signature, print_undone};
 use super::progress;
 use super::restore::{TrustArguments, print_access, print_followed};
 use crate::connection::ConnectionArguments;
+
+const PASSED_OVER: &str = "this site has another copy, such as a drill's, which may lack writes, purges and holds. Drop that, and \
+                           restore it from the archive";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -177,6 +181,12 @@ async fn promote(Promote { names, all, without_archive, trust, access }: Promote
         };
         failed.extend(promoted.await.context("--without-archive promotes what this site has")?);
     }
+    if all && !without_archive {
+        let mut drills = tideline_archive::left_from_drills(&nodes).await?;
+        drills.retain(|name| !failed.contains(name));
+        drills.iter().for_each(|name| eprintln!("{name}: {PASSED_OVER}"));
+        failed.extend(drills);
+    }
     ensure!(failed.is_empty(), "not promoted: {}", failed.join(", "));
     Ok(())
 }
@@ -190,15 +200,25 @@ async fn promote_from(
     is_of_all: bool,
 ) -> Result<Vec<String>> {
     let mut site = SecondSite::new(nodes, archive, options.clone()).await?;
+    let mut found = Enlisted::default();
     if is_of_all {
         // The first look knows whose the archive was, and the second finds what came before the claim took effect.
-        names.extend(site.enlist_new_collections().await?);
+        names.extend(site.enlist_new_collections().await?.followers);
         site.claim_archive().await?;
-        names.extend(site.enlist_new_collections().await?);
+        found = site.enlist_new_collections().await?;
+        names.append(&mut found.followers);
         site = SecondSite::new(nodes, archive, options).await?;
     }
     let mut access = site.update_access().await.context("the keys and grants")?;
-    let mut failed = promote_each(nodes, Some(&site), names).await;
+    let claims = stream::iter(&found.elsewhere)
+        .for_each_concurrent(COLLECTIONS_AT_ONCE, |(name, location)| claim_elsewhere(&site, name, location));
+    let (mut failed, ()) = futures::join!(promote_each(nodes, Some(&site), names), claims);
+    for (name, error) in found.failed {
+        eprintln!("{name}: {error:#}. Then restore it from the archive");
+        failed.push(name);
+    }
+    found.passed_over.iter().for_each(|name| eprintln!("{name}: {PASSED_OVER}"));
+    failed.extend(found.passed_over);
     if access.as_ref().is_some_and(|it| !it.left_out.waiting.is_empty()) {
         match site.update_access().await {
             Ok(taken) => access = taken,
@@ -210,6 +230,16 @@ async fn promote_from(
     }
     access.iter().for_each(|it| print_access(it, "Make them again, unless the next promotion brings them"));
     Ok(failed)
+}
+
+/// That archive may have been lost with the first site, which must not fail the promotion.
+async fn claim_elsewhere(site: &SecondSite<'_>, name: &str, location: &str) {
+    match site.claim_elsewhere(name, location).await {
+        Ok(()) => println!("{name}: closed into {location}, and taken over there. Restore it from there"),
+        Err(error) => {
+            eprintln!("{name}: closed into {location}, where the first site can still change it: {error:#}")
+        }
+    }
 }
 
 /// Returns the names of those that have failed.
@@ -233,6 +263,10 @@ async fn promote_one(
     if let Some((site, options)) = site {
         let taken = match site.take_over(name, options).await? {
             Ok(taken) => taken,
+            Err(Followed::Elsewhere(location)) => {
+                claim_elsewhere(site, name, &location).await;
+                return Ok(());
+            }
             Err(gone) => {
                 print_followed(name, gone);
                 return Ok(());

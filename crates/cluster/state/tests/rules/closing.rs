@@ -29,6 +29,7 @@ impl Story {
     fn closing(&self) -> Command {
         self.step(LifeStep::Close {
             archive: "cold".into(),
+            id: None,
             chain: self.any_cases().chain,
             backup: None,
             holds: None,
@@ -57,7 +58,8 @@ fn replicas_go_only_if_no_write_can_have_come_since_the_archive_was_read() {
     story.write_on(&[1, 2]).unwrap();
     story.take(LifeStep::BeginClosing);
     assert_eq!(story.log(&late), Err(Refusal::Outdated));
-    let stale = story.step(LifeStep::Close { archive: "cold".into(), chain, backup: None, holds: None });
+    let stale =
+        story.step(LifeStep::Close { archive: "cold".into(), id: None, chain, backup: None, holds: None });
     assert_eq!(code(story.log(&stale)), ErrorCode::Conflict);
     assert_eq!(story.state.shards().count(), 1);
     story.log(&story.closing()).unwrap();

@@ -1,6 +1,9 @@
 //! Two sites and two archives, reduced to what the decisions read and the promises are about.
 
-use crate::ownership::{Intent, Knowledge, Local, Record, Site, State, Tenure, Verdict, Writes, decide};
+use crate::ownership::{
+    Intent, Knowledge, Local, Record, Site, State, Tenure, Verdict, Writes, decide, goes_on_to_home,
+    is_passed_over,
+};
 
 type SiteId = usize;
 type ArchiveId = usize;
@@ -23,6 +26,8 @@ pub enum Action {
     Restore(SiteId, ArchiveId, bool),
     Follow(SiteId),
     Drill(SiteId),
+    /// Promotes the followers of other collections, with the whole archive, at a site that doesn't follow this one.
+    PromoteOthers(SiteId),
     /// These two are killed after so many of their three and four steps.
     Close(SiteId, ArchiveId, u8),
     Promote(SiteId, u8),
@@ -42,6 +47,12 @@ pub enum Blind {
     Pointer,
     FollowersDrop,
     LostDrop,
+    /// That the whole archive has been taken over since a record got its owner.
+    Turn,
+    /// That a site owns only the archive, and has never taken this record over.
+    OwnOwner,
+    /// That the command's archive is another site's, when it goes on to the one that the collection is closed into.
+    Replaced,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -59,6 +70,8 @@ pub enum Broken {
     DropUndone,
     /// A site that goes back to following has left a collection out.
     LeftOut,
+    /// A promotion has not named an outdated copy that goes on serving.
+    PassedOver,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -86,6 +99,8 @@ struct Backup {
     /// The writes that its signer has, here or elsewhere.
     all_writes: Events,
     owner: Option<SiteId>,
+    /// Whether the whole archive has been taken over since it got that owner.
+    is_owner_outranked: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -124,8 +139,16 @@ pub struct World {
 impl Action {
     pub fn all() -> impl Iterator<Item = Self> {
         let of_site = |site| {
-            let plain =
-                [Self::Write, Self::Hold, Self::Drop, Self::Open, Self::Rotate, Self::Follow, Self::Drill];
+            let plain = [
+                Self::Write,
+                Self::Hold,
+                Self::Drop,
+                Self::Open,
+                Self::Rotate,
+                Self::Follow,
+                Self::Drill,
+                Self::PromoteOthers,
+            ];
             let of_archive = move |archive| {
                 let flagged = [false, true]
                     .map(|it| [Self::BackUp(site, archive, it), Self::Restore(site, archive, it)]);
@@ -189,7 +212,7 @@ impl Step {
             Action::Rotate(site) => self.world.logs[site].key = 1,
             Action::BackUp(site, archive, has_word) => match self.own(site) {
                 Some(own) if own.closed_into.is_none() => self.back_up(site, archive, own, has_word)?,
-                _ => self.record_end(site, archive, has_word)?,
+                _ => self.record_ends(site, archive, has_word)?,
             },
             Action::Restore(site, archive, is_named) => self.restore(site, archive, is_named)?,
             Action::Follow(site) => self.follow(site)?,
@@ -197,6 +220,7 @@ impl Step {
                 let follower = self.world.logs[site].collection.filter(|it| it.is_follower)?;
                 self.log(site, Some(Collection { is_follower: false, is_drill: true, ..follower }));
             }
+            Action::PromoteOthers(site) => self.promote_others(site)?,
             Action::Close(site, archive, steps) => self.close(site, archive, steps)?,
             Action::Promote(site, steps) => self.promote(site, steps)?,
             Action::Save => self.world.saved = Some((self.world.logs[0], self.world.positions[0])),
@@ -239,8 +263,12 @@ impl Step {
         self.world.broken = self.world.broken.or((!is_kept).then_some(promise));
     }
 
+    fn own_owner_of(&self, archive: ArchiveId) -> Option<SiteId> {
+        self.world.archives[archive].and_then(|it| it.owner.filter(|_| !it.is_owner_outranked))
+    }
+
     fn owner_of(&self, archive: ArchiveId) -> Option<(SiteId, u8)> {
-        let own = self.world.archives[archive].and_then(|it| it.owner).map(|site| (site, 0));
+        let own = self.own_owner_of(archive).map(|site| (site, 0));
         own.or(self.world.archive_owner.filter(|_| archive == REGULAR))
     }
 
@@ -304,14 +332,21 @@ impl Step {
         }
     }
 
-    fn decide(&self, site: SiteId, archive: ArchiveId, intent: Intent, has_word: bool) -> Verdict {
+    /// What a command would read.
+    fn record(&self, site: SiteId, archive: ArchiveId) -> Record {
         let (backup, log) = (self.world.archives[archive], &self.world.logs[site]);
         let seen = |other: SiteId| if other == site { Site::This } else { Site::Other };
         let sees = |fact| self.blind != Some(fact);
         let archive_owner = self.world.archive_owner.filter(|_| archive == REGULAR && sees(Blind::Owner));
-        let record = Record {
+        let owner = match self.blind {
+            Some(Blind::Owner) => None,
+            Some(Blind::Turn) => backup.and_then(|it| it.owner),
+            Some(Blind::OwnOwner) => self.owner_of(archive).map(|it| it.0),
+            _ => self.own_owner_of(archive),
+        };
+        Record {
             state: backup.map(|it| it.state).unwrap_or_default(),
-            owner: backup.and_then(|it| it.owner).filter(|_| sees(Blind::Owner)).map(seen),
+            owner: owner.map(seen),
             archive_owner: archive_owner.map(|it| seen(it.0)),
             closed_by: backup
                 .and_then(|it| it.ending)
@@ -322,8 +357,12 @@ impl Step {
                 .owner_of(archive)
                 .zip(log.dropped)
                 .is_some_and(|(it, (_, at))| it.0 == site && at <= it.1),
-        };
-        decide(&record, &backup.map(|it| self.local(site, &it)).unwrap_or_default(), intent, has_word)
+        }
+    }
+
+    fn decide(&self, site: SiteId, archive: ArchiveId, intent: Intent, has_word: bool) -> Verdict {
+        let local = self.world.archives[archive].map(|it| self.local(site, &it)).unwrap_or_default();
+        decide(&self.record(site, archive), &local, intent, has_word)
     }
 
     /// Stores a record, and checks every promise about the one before.
@@ -332,7 +371,9 @@ impl Step {
         let (old, has_word) = (self.world.archives[archive], *verdict == Verdict::TakeOver);
         let owner = if has_word { Some(site) } else { self.owner_of(archive).map(|it| it.0) };
         self.require(owner.is_none_or(|it| it == site), Broken::FenceCrossed);
-        new.owner = if has_word { Some(site) } else { old.and_then(|it| it.owner) };
+        new.owner = if has_word { Some(site) } else { self.own_owner_of(archive) };
+        new.is_owner_outranked = false;
+        let has_taken_it_over = new.owner == Some(site);
         self.world.archives[archive] = Some(new);
         let Some(old) = old else { return Some(()) };
         let is_own = old.ending.unwrap_or(old.seal).site == site;
@@ -343,7 +384,7 @@ impl Step {
         let keeps_hold = new.content.hold != 0 || has_all(released, old.content.hold);
         self.require(keeps_hold || has_word && new.state == State::Dropped, Broken::HoldLost);
         self.require(
-            has_right || is_own || !self.own(site).is_some_and(|it| it.is_drill),
+            has_taken_it_over || is_own || !self.own(site).is_some_and(|it| it.is_drill),
             Broken::DrillWrote,
         );
         let needs_it = |it: Collection| it.is_closed_here && it.closed_into == Some(archive);
@@ -353,7 +394,10 @@ impl Step {
         self.require(has_right || is_own || !is_needed, Broken::LastCopyLost);
         let taken = self.world.logs[site].collection.or(self.world.logs[site].dropped.map(|it| it.0));
         let knows = taken.and_then(|it| it.taken).is_some_and(|it| has_all(it.all_writes, old.all_writes));
-        self.require(old.state != State::Elsewhere || has_right || is_own || knows, Broken::PointerLost);
+        self.require(
+            old.state != State::Elsewhere || has_taken_it_over || is_own || knows,
+            Broken::PointerLost,
+        );
         Some(())
     }
 
@@ -361,8 +405,7 @@ impl Step {
         // The replicas show whether they continue the writes, and a seal names every key that may sign for them.
         let continues = |old: Backup| {
             let knows_key = old.seal.site == site || own.taken.is_some();
-            let is_lost = self.knowledge(site, &own, old.seal) == Knowledge::Lost;
-            knows_key && !is_lost && has_all(own.content.writes, old.content.writes)
+            knows_key && has_all(own.content.writes, old.content.writes)
         };
         self.world.archives[archive].is_none_or(continues).then_some(())?;
         let (content, seal) = (own.content, self.stamp(site));
@@ -373,8 +416,22 @@ impl Step {
             state: State::Open,
             all_writes: content.writes,
             owner: None,
+            is_owner_outranked: false,
         };
         self.store(site, archive, &self.decide(site, archive, Intent::BackUp, has_word), new)
+    }
+
+    /// A backup goes on to the archive that the collection is closed into, even after a refusal.
+    fn record_ends(&mut self, site: SiteId, archive: ArchiveId, has_word: bool) -> Option<()> {
+        _ = self.record_end(site, archive, has_word);
+        let home = self.own(site)?.closed_into.filter(|&it| it != archive)?;
+        (goes_on_to_home(&self.record(site, archive), has_word) || self.blind == Some(Blind::Replaced))
+            .then_some(())?;
+        let (before, is_replaced) =
+            (self.world.archives[home], self.owner_of(archive).is_some_and(|it| it.0 != site));
+        _ = self.record_end(site, home, has_word);
+        self.require(has_word || !is_replaced || self.world.archives[home] == before, Broken::FenceCrossed);
+        Some(())
     }
 
     fn record_end(&mut self, site: SiteId, archive: ArchiveId, has_word: bool) -> Option<()> {
@@ -459,14 +516,39 @@ impl Step {
         Some(())
     }
 
-    fn promote(&mut self, site: SiteId, steps: u8) -> Option<()> {
-        self.world.logs[site].collection.filter(|it| it.is_follower)?;
+    fn claim_archive(&mut self, site: SiteId) {
         if self.world.archive_owner.is_none_or(|it| it.0 != site) {
             self.world.archive_owner = Some((site, self.world.positions[site]));
+            self.world.archives[REGULAR].iter_mut().for_each(|it| it.is_owner_outranked = it.owner.is_some());
         }
+    }
+
+    fn pass_to(&mut self, site: SiteId, archive: ArchiveId) -> Option<()> {
+        let backup = self.world.archives[archive].as_mut()?;
+        (backup.owner, backup.is_owner_outranked) = (Some(site), false);
+        Some(())
+    }
+
+    /// The archive that the collection is closed into is out of reach.
+    fn promote_others(&mut self, site: SiteId) -> Option<()> {
+        let (backup, own) = (self.world.archives[REGULAR]?, self.own(site));
+        (own.is_some() || matches!(backup.state, State::Elsewhere | State::Dropped)).then_some(())?;
+        self.claim_archive(site);
+        let (own, is_others) = (own?, backup.ending.unwrap_or(backup.seal).site != site);
+        let is_outdated =
+            own.is_drill || backup.state != State::Dropped && !has_all(own.content.writes, backup.all_writes);
+        let is_named = is_passed_over(&self.record(site, REGULAR), &self.local(site, &backup));
+        let is_its_own = !is_others || self.own_owner_of(REGULAR) == Some(site);
+        self.require(is_named || is_its_own || !is_outdated, Broken::PassedOver);
+        Some(())
+    }
+
+    fn promote(&mut self, site: SiteId, steps: u8) -> Option<()> {
+        self.world.logs[site].collection.filter(|it| it.is_follower)?;
+        self.claim_archive(site);
         self.follow(site)?;
         let follower = self.world.logs[site].collection?;
-        self.world.archives[REGULAR].as_mut()?.owner = Some(site);
+        self.pass_to(site, REGULAR)?;
         if steps > 2 && follower.closed_into.is_none() {
             self.back_up(site, REGULAR, follower, false)?;
         }

@@ -145,7 +145,13 @@ impl Story {
                 archive.entry(number).or_default().changes.extend(write.changes);
             }
         }
-        let close = LifeStep::Close { archive: "cold".into(), chain: cases.chain, backup: None, holds: None };
+        let close = LifeStep::Close {
+            archive: "cold".into(),
+            id: None,
+            chain: cases.chain,
+            backup: None,
+            holds: None,
+        };
         self.take_step(LifeStep::BeginClosing).await;
         self.take_step(close).await;
         archive.into_iter().collect()
