@@ -279,15 +279,23 @@ def test_backups_go_on_after_a_force_once_the_lost_hold_is_placed_again(own_clus
     assert "another history" in own_cluster.refuse("backup", written.name, *ALL)
 
 
+def has_part(data: Path, word: bytes) -> bool:
+    """A file that goes meanwhile may have had it."""
+    try:
+        return any(word in it.read_bytes() for it in data.glob("parts/*"))
+    except FileNotFoundError:
+        return True
+
+
 @pytest.mark.parametrize("end", ["close", "drop", "close, then drop", "close without a purge"])
 def test_a_salvage_withholds_the_copies_that_missed_a_purge_before_the_end(own_cluster, end):
     case = Case(own_cluster, shards=1)
     case.write("purged", "secret")
     stale = Path(own_cluster.nodes[2]["data"])
-    eventually("the copy", lambda: any(b"secret" in it.read_bytes() for it in stale.glob("parts/*")))
+    eventually("the copy", lambda: has_part(stale, b"secret"))
     # It thus has the commit note too.
     case.write("kept")
-    eventually("the note", lambda: any(b"kept" in it.read_bytes() for it in stale.glob("parts/*")))
+    eventually("the note", lambda: has_part(stale, b"kept"))
     own_cluster.stop(2)
     case.write("late")
     if "without" not in end:
@@ -298,6 +306,7 @@ def test_a_salvage_withholds_the_copies_that_missed_a_purge_before_the_end(own_c
         case.drop()
     live = [Path(it["data"]) for it in own_cluster.nodes[:2]]
     eventually("the deletion", lambda: not any(file for it in live for file in it.glob("shards/*")))
+    eventually("the sweep", lambda: not any(has_part(it, b"late") for it in live))
     eventually("the record", lambda: all((it / "ended").exists() for it in live))
     for index in (0, 1):
         own_cluster.stop(index)
