@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::sightings::ENTRY_BYTES;
-use super::ties::Ties;
+use super::ties::{ENTRY_BYTES, Ties};
 use super::{
     Bond, Cause, Family, Fate, Ground, Leaving, Mark, MarkWaiver, Objections, Relatives, ScopedFamily,
     Sighting, Sightings, SightingsQuery, When, Withholding,

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::hearing::Hearing;
 pub use self::negations::{excluded_by, keeps_back, negations_in};
-pub use self::sightings::{Family, Mark, Relatives, Sighting, Sightings, SightingsQuery, When};
-pub use self::ties::{Bond, Fate, ScopedFamily};
+pub use self::sightings::{Mark, Relatives, Sighting, Sightings, SightingsQuery, When};
+pub use self::ties::{Bond, Family, Fate, ScopedFamily};
 use crate::{AccessFilter, DocId, Filter, Scope, Snapshot, Value};
 
 /// Documents that are about to be handed over, and what the user has decided. All of it is validated.

@@ -4,12 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Bond, Fate, ScopedFamily};
+use super::ties::{Bond, ENTRY_BYTES, Family, Fate, ScopedFamily};
 use crate::vocabulary::{Verdict, texts};
 use crate::{AccessFilter, DocId, Filter, Schema, Scope, Snapshot, Value};
-
-/// An attribute's name, and the keyword that a family's members share.
-pub type Family = (String, String);
 
 /// Asks how documents were at some snapshots, and at the end of each of their versions. It needs version 8.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,9 +93,6 @@ impl Relatives {
     /// A shard that lists this many untraced documents may have more.
     pub const MANY_UNTRACED: usize = 1000;
 }
-
-/// About what an entry of a set takes beside its strings.
-pub(super) const ENTRY_BYTES: usize = 96;
 
 impl SightingsQuery {
     pub fn seeks(&self, (by, family): &Family) -> bool {

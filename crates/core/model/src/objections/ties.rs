@@ -7,8 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Family;
 use crate::{DocId, Snapshot, Value};
+
+/// About what an entry of a set takes beside its strings.
+pub(super) const ENTRY_BYTES: usize = 96;
+
+/// An attribute's name, and the keyword that a family's members share.
+pub type Family = (String, String);
 
 /// A family within a scope, or within the whole collection.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,7 +58,7 @@ impl ScopedFamily {
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         let strings = self.family.0.len() + self.family.1.len();
-        super::sightings::ENTRY_BYTES + strings + self.scope.as_ref().map_or(0, Value::bytes)
+        ENTRY_BYTES + strings + self.scope.as_ref().map_or(0, Value::bytes)
     }
 }
 
