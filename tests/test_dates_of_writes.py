@@ -51,6 +51,23 @@ def test_a_write_lifts_a_mark_that_nothing_has_taken_back(cluster, cases, lift, 
     assert status(cluster, cases, LIFTS[lift], dating, cases.write([{"id": "other", "matter": "m1"}])) == 200
 
 
+RIVALS = {
+    "mark": lambda cases: cases.write(patch=[{"id": "a", "set": {"privileged": True}}]),
+    "marked upsert": lambda cases: cases.write([MEMO | {"privileged": True}]),
+    "purge": lambda cases: cases.purge(["a"]),
+    "purge of the scope": lambda cases: cases.purge(scope="m1"),
+}
+
+
+@pytest.mark.parametrize("dating", ["condition", "both"])
+@pytest.mark.parametrize("rival", RIVALS)
+def test_a_failed_condition_is_a_conflict_even_if_the_write_is_late(cluster, cases, rival, dating):
+    date = cases.write([MEMO])
+    RIVALS[rival](cases)
+    writes = [*LIFTS.values(), {"delete": ["a"]}]
+    assert [status(cluster, cases, it, dating, date) for it in writes] == [409] * 3
+
+
 @pytest.mark.parametrize("dating", DATINGS)
 def test_a_write_refills_no_scope_that_was_purged_since(cluster, cases, dating):
     date = cases.write([MEMO])
@@ -68,9 +85,11 @@ def test_a_refused_purge_of_a_scope_makes_no_write_late(cluster, cases, dating):
     assert status(cluster, cases, NEW, dating, date) == 200
 
 
-def test_a_snapshot_of_a_restored_collection_is_no_date_from_before_its_drop(cluster, cases, tmp_path):
-    cases.write([MEMO])
+def test_only_the_last_snapshot_of_a_restore_is_no_date_from_before_its_drop(cluster, cases, tmp_path):
+    before = cases.write([MEMO])
+    cases.purge(scope="m1")
     cluster.run("backup", cases.name, "--archive", tmp_path)
     cluster.client().drop_collection(cases.name)
     cluster.run("restore", cases.name, "--archive", tmp_path)
+    assert status(cluster, cases, NEW, "condition", before) == 429
     assert status(cluster, cases, NEW, "condition", cases.search().snapshot) == 200

@@ -152,6 +152,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [The last two nodes waited for good after a restart right after a removal](log-and-replicas/bug-f-restart-right-after-a-removal.md)
 - [A lone seed on a copy from before its first start founds a second cluster](log-and-replicas/bug-f-seed-from-before-its-first-start.md)
 - [Targets that were too small could be tried in turn for ever](log-and-replicas/bug-f-small-targets-are-tried-in-turn.md)
+- [A failed condition was refused as late, and not as a conflict](log-and-replicas/bug-failed-condition-is-late.md)
 - [A collection was planned before all nodes had joined](log-and-replicas/bug-g-collection-before-all-have-joined.md)
 - [A restarted Raft had a snapshot ahead of its state machine](log-and-replicas/bug-g-snapshot-ahead-of-the-state-machine.md)
 - [A cancelled split made the writes in flight fail](log-and-replicas/bug-cancelled-split-fails-writes.md)

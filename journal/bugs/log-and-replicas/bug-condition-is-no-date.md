@@ -6,8 +6,8 @@
 
 **Cause.** Such a write counted as sent just now, since its condition was thought to cover everything. It covers only the write's own ids.
 
-**Fix.** The condition's snapshot is the date, as the manual says. 0 is none. The date is raised to the name's last drop, because a restored collection has earlier snapshots, and the condition itself refuses those of another life.
+**Fix.** The condition's snapshot is the date, as the manual says. 0 is none. The last snapshot of a restore counts as from after the name's drop, since a client can see no newer one. At first all its snapshots did, and a model that tested this cure refilled a purged scope that way.
 
-**Test.** `test_a_write_refills_no_scope_that_was_purged_since`, and `test_a_snapshot_of_a_restored_collection_is_no_date_from_before_its_drop`
+**Test.** `test_a_write_refills_no_scope_that_was_purged_since`, and `test_only_the_last_snapshot_of_a_restore_is_no_date_from_before_its_drop`
 
 **Cost.** After the purge of an empty scope, or a load that only confirms marks, the newest snapshot is older than that request until the next write. A client without positions must then send the refusal's `position`.

@@ -12,7 +12,7 @@ use tideline_replication::{Conditions, IdempotencyKey, SenderCheck};
 use tideline_runtime::{Charge, Purpose};
 use tideline_scheduler::Lane;
 use tideline_search::Options;
-use tideline_state::Credential;
+use tideline_state::{ClusterState, Credential};
 
 use crate::Node;
 use crate::preconditions::{Choice, Demands, Preconditions, require_few_ids};
@@ -117,10 +117,7 @@ impl Node {
         let sent = match (target.sent, since) {
             (Sent::After(position), Some(since)) => Sent::After(position.max(since)),
             (Sent::Now, _) | (_, Some(Snapshot(0))) => Sent::Now,
-            // A restored collection has snapshots from before its name's drop, and the condition refuses any others.
-            (_, Some(since)) => Sent::After(
-                since.max(self.log.cluster_state().dropped_at(target.collection).unwrap_or_default()),
-            ),
+            (_, Some(since)) => Sent::After(date_of(since, &self.log.cluster_state(), target.collection)),
             (sent, None) => sent,
         };
         let target = WriteTarget { sent, ..target };
@@ -329,6 +326,14 @@ impl Node {
             None => self.replication.writer.write_if(collection, write, key, conditions).await,
         }
     }
+}
+
+/// The date of a write whose sender has seen this snapshot. The newest one of a restored collection can be from before
+/// its name's drop.
+fn date_of(snapshot: Snapshot, cluster_state: &ClusterState, name: &str) -> Snapshot {
+    let origin = cluster_state.collection(name).ok().and_then(|it| it.origin.as_ref());
+    let has_seen_all = origin.is_some_and(|it| snapshot >= it.last_write);
+    snapshot.max(cluster_state.dropped_at(name).filter(|_| has_seen_all).unwrap_or_default())
 }
 
 /// Only searches fail with `incomplete`. For a write, a look-up that was cut off is reported as a shard that

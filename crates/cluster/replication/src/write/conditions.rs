@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::{BoxFuture, OptionFuture};
-use tideline_model::{Result, Snapshot, Version, Write};
+use tideline_model::{Error, Result, Snapshot, Version, Write};
 use tideline_state::{
     AttributeBits, ClusterState, Collection, Command, Commit, Credential, IdHashes, ListRoom, Outcome,
     Refusal,
@@ -90,8 +90,15 @@ impl Conditions<'_> {
     /// A late write's parts could bring purged text back to disks that have been reported clear of it.
     pub(super) async fn allow_storing(&self, state: &Arc<ClusterState>, split: &Split) -> Result<()> {
         let Err(late) = self.run_guard(state, split.ids.as_ref()).await else { return Ok(()) };
-        // A key that may not touch a document must not learn what has become of it.
-        self.run_check(state).await.and(Err(late))
+        self.run_check(state).await?;
+        Err(self.refusal_before(late, state).await)
+    }
+
+    /// The check's refusal comes before the guard's, so that a client learns of its failed condition, and a key that may
+    /// not touch a document doesn't learn what has become of it. The check must have run once, since a first one may
+    /// leave its verdict to the log.
+    async fn refusal_before(&self, late: Error, state: &Arc<ClusterState>) -> Error {
+        self.run_check(state).await.err().unwrap_or(late)
     }
 
     async fn run_check(&self, state: &Arc<ClusterState>) -> Result<Option<Checked>> {
@@ -132,7 +139,10 @@ impl<'a, 'b> Checker<'a, 'b> {
         let room = OptionFuture::from(self.conditions.room_check.map(|check| check(cluster_state.clone())));
         let (checked, room) = futures::join!(self.conditions.run_check(&cluster_state), room);
         let (checked, list_room) = (checked?, room.unwrap_or(Ok(None))?);
-        let guarded = self.conditions.run_guard(&cluster_state, commit.ids.as_ref()).await?;
+        let guarded = match self.conditions.run_guard(&cluster_state, commit.ids.as_ref()).await {
+            Ok(guarded) => guarded,
+            Err(late) => return Err(self.conditions.refusal_before(late, &cluster_state).await),
+        };
         let checked = checked.into_iter().chain(guarded).reduce(Checked::and);
         let guarded_at = self.conditions.date().map(|_| cluster_state.position());
         Ok(self.passed.insert(Passed { checked, list_room, unpurged_at, guarded_at }).clone())
