@@ -19,3 +19,4 @@ ask whether a rival named its documents. This replaced both thresholds. A flag o
 
 **Cost.** On three unoptimised nodes of a busy machine (Intel Xeon, Emerald Rapids), a patch that adds took 28, 29 and 30 ms of CPU, and one that removes, which has no such check, 24, 27 and 28.
 By a filter, 20,000 took 0.30, 0.21 and 0.19 s against 0.20, 0.17 and 0.16. Every commit is 13 bytes longer, and one that adds keywords about 60 more. Nothing is checked during a rolling upgrade.
+A list that is full is read for every patch that adds to it. With forty such lists, a thousand patches of all forty took over half an hour on a crowded machine, where 0.9.0 read none.
