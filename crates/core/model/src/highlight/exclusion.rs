@@ -29,10 +29,11 @@ impl Exclusion {
         }
     }
 
-    pub fn note_wanted(&mut self, span: Span, bytes: Range<usize>) {
-        if self.others.iter().flatten().all(|&other| other == span || other.1 + self.distance < span.0) {
-            self.candidates.push_back((span, bytes));
-        }
+    /// Returns how many bytes it has grown by.
+    pub fn note_wanted(&mut self, span: Span, bytes: Range<usize>) -> usize {
+        let is_free =
+            self.others.iter().flatten().all(|&other| other == span || other.1 + self.distance < span.0);
+        if is_free { growth_of(&mut self.candidates, |all| all.push_back((span, bytes))) } else { 0 }
     }
 
     pub fn note_other(&mut self, other: Span) {
@@ -51,6 +52,13 @@ impl Exclusion {
         let is_sure = |(span, _): &mut (Span, _)| span.1 + self.distance + self.widest <= position;
         self.candidates.pop_front_if(is_sure).map(|it| it.1)
     }
+}
+
+/// How many bytes `change` makes the queue grow by.
+pub(super) fn growth_of<T>(queue: &mut VecDeque<T>, change: impl FnOnce(&mut VecDeque<T>)) -> usize {
+    let before = queue.capacity();
+    change(queue);
+    (queue.capacity() - before) * size_of::<T>()
 }
 
 fn width_of(side: &Match) -> usize {

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use super::exclusion::Exclusion;
+use super::exclusion::{Exclusion, growth_of};
 use super::{Phrase, mark};
 use crate::Match;
 use crate::excerpt::{ALWAYS_SHOWN_BYTES, EXCERPT_BYTES, REACH_BYTES, best_anchor};
@@ -120,8 +120,8 @@ pub(super) struct Focus<'a> {
     /// For each gap, its latest ends, newest first.
     ends: Vec<VecDeque<End>>,
     exclusions: Vec<Exclusion>,
-    /// How many occurrences the exclusions and their gaps may have kept.
-    kept: usize,
+    /// The memory of the exclusions' candidates, and of the ends of their right sides.
+    kept_bytes: usize,
     body: usize,
     /// The words and phrases that are asked for by themselves.
     alone: Vec<Range<usize>>,
@@ -137,7 +137,7 @@ impl<'a> Focus<'a> {
             gaps,
             ends,
             exclusions: proximities.exclusions.clone(),
-            kept: 0,
+            kept_bytes: 0,
             body,
             alone: Vec::new(),
             passage: None,
@@ -145,10 +145,11 @@ impl<'a> Focus<'a> {
         }
     }
 
-    /// Notes an occurrence of the phrase, whose last token has this `position`.
-    pub fn note(&mut self, phrase: &Phrase, position: usize, bytes: Range<usize>) {
+    /// Notes an occurrence of the phrase, whose last token has this `position`. Returns the number of steps that it took.
+    pub fn note(&mut self, phrase: &Phrase, position: usize, bytes: Range<usize>) -> usize {
+        let mut steps = phrase.links.len();
         if bytes.start < self.body && !phrase.only_rules_out() || bytes.end > self.limit {
-            return;
+            return steps;
         }
         if phrase.links.is_empty() {
             self.limit = self.limit.min(bytes.end + REACH_BYTES);
@@ -158,20 +159,22 @@ impl<'a> Focus<'a> {
         for link in &phrase.links {
             let start = match link.before {
                 None => Some(Start { byte: bytes.start, position: first }),
-                Some(gap) if link.only_rules_out() => self.earliest_start_before(gap, first),
+                Some(gap) if link.only_rules_out() => self.earliest_start_before(gap, first, &mut steps),
                 Some(gap) => self.start_before(gap, first),
             };
             let Some(start) = start else { continue };
-            self.kept += usize::from(!matches!(link.role, Role::Passage));
             let (span, bytes) = ((start.position, position), start.byte..bytes.end);
             match (link.after, link.role) {
-                (Some(gap), Role::Other(_)) => self.ends[gap].push_front(End { position, start }),
+                (Some(gap), Role::Other(_)) => steps += self.remember_earliest(gap, End { position, start }),
                 (Some(gap), _) => self.remember(gap, End { position, start }),
                 (None, Role::Passage) => self.offer(bytes),
-                (None, Role::Wanted(place)) => self.exclusions[place].note_wanted(span, bytes),
+                (None, Role::Wanted(place)) => {
+                    self.kept_bytes += self.exclusions[place].note_wanted(span, bytes)
+                }
                 (None, Role::Other(place)) => self.exclusions[place].note_other(span),
             }
         }
+        steps
     }
 
     /// Notes that all phrases before this position have been noted, and that they end by this byte.
@@ -182,15 +185,37 @@ impl<'a> Focus<'a> {
         }
     }
 
+    /// It allows for each queue to double.
     pub fn grown_bytes(&self) -> usize {
-        2 * self.kept * size_of::<[usize; 4]>()
+        2 * self.kept_bytes
     }
 
     /// Like [`Self::start_before`], for a chain that rules out the more the longer it is.
-    fn earliest_start_before(&self, gap: usize, first: usize) -> Option<Start> {
-        let ends = &self.ends[gap];
-        let in_reach = ends.partition_point(|end| end.position + self.gaps[gap].distance >= first);
-        ends.get(in_reach.checked_sub(1)?).filter(|end| end.position < first).map(|end| end.start)
+    fn earliest_start_before(&self, gap: usize, first: usize, steps: &mut usize) -> Option<Start> {
+        let (ends, Gap { distance, longest_next }) = (&self.ends[gap], &self.gaps[gap]);
+        let in_reach = ends.partition_point(|end| end.position + distance >= first);
+        let newest = ends.range(..in_reach.min(*longest_next));
+        *steps += newest.len();
+        let oldest = ends.get(in_reach.checked_sub(1)?);
+        newest.chain(oldest).filter(|end| end.position < first).map(|end| end.start).min()
+    }
+
+    /// Like [`Self::remember`], for [`Self::earliest_start_before`]. Returns the number of steps that it took.
+    ///
+    /// No later phrase can overlap an end that has `longest_next` newer ones. So that end makes each older one useless that
+    /// starts no earlier, and of those that stay, the oldest starts first.
+    fn remember_earliest(&mut self, gap: usize, end: End) -> usize {
+        let (ends, &Gap { distance, longest_next }) = (&mut self.ends[gap], &self.gaps[gap]);
+        if let Some(last) = ends.front_mut().filter(|last| last.position == end.position) {
+            last.start = last.start.min(end.start);
+            return 0;
+        }
+        while ends.pop_back_if(|old| old.position + distance + longest_next <= end.position).is_some() {}
+        self.kept_bytes += growth_of(ends, |ends| ends.push_front(end));
+        let Some(&settled) = ends.get(longest_next) else { return 0 };
+        let useless = ends.range(longest_next + 1..).take_while(|old| old.start >= settled.start).count();
+        ends.drain(longest_next + 1..longest_next + 1 + useless);
+        if useless > 0 { longest_next } else { 0 }
     }
 
     /// Where a chain starts that can go on across the gap with a phrase whose first token has this position.

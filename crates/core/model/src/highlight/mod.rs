@@ -188,8 +188,8 @@ impl Pass<'_> {
             mark(&mut self.marked, start..end);
         }
         if let Some(focus) = &mut self.focus {
-            focus.note(phrase, position, start..end);
-            pace.spend(TEST_EFFORT * phrase.links.len()).await;
+            let steps = focus.note(phrase, position, start..end);
+            pace.spend(TEST_EFFORT * steps).await;
         }
         Ok(())
     }

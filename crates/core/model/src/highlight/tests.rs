@@ -165,3 +165,48 @@ fn an_excerpt_passes_over_any_number_of_occurrences_that_are_ruled_out() {
         assert!(shown(&text, "privileged NOT W/2 confidential").contains("privileged advice"));
     }
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4000))]
+    #[test]
+    fn a_nested_proximity_rules_out_by_its_longest_occurrences(
+        tokens in prop::collection::vec("(a|b|ab|c)", 0..24),
+        right in near(prop_oneof![side().boxed(), near(side().boxed()).boxed()]),
+        distance in 1..3u32,
+    ) {
+        let (text, mut bytes) = (tokens.join(" "), Vec::new());
+        analyzer::for_each_token(&text, |_, range| bytes.push(range));
+        let (left, others, reach) = (Match::parse("c").unwrap(), spans(&right, &tokens), distance as usize);
+        let mut free = spans(&left, &tokens);
+        free.retain(|a| !others.iter().any(|b| b.0 <= a.1 + reach && a.0 <= b.1 + reach));
+        let anchor = marks(&text, Match::NotNear { left: left.into(), right: right.into(), distance }, false).anchor;
+        prop_assert_eq!(anchor.is_none(), free.is_empty());
+        prop_assert!(anchor.is_none_or(|anchor| free.iter().any(|it| bytes[it.0].start == anchor)));
+    }
+}
+
+#[test]
+fn a_later_end_of_a_nested_proximity_may_have_an_earlier_start() {
+    let text = format!("bid price x list price list attached{} the real bid", " x".repeat(400));
+    assert!(shown(&text, "bid NOT W/2 ((price W/5 list) PRE/2 attached)").contains("real bid"));
+}
+
+#[test]
+fn what_an_exclusion_keeps_does_not_grow_with_the_text() {
+    let text = format!("{}a b c d e f x", "the of x the ".repeat(20_000));
+    for right in ["the", "(the W/2 of)", "((the W/900 of) PRE/3 \"x the\")"] {
+        let expression = Match::parse(&format!("(x NOT W/2 {right}) OR (y NOT W/2 {right})")).unwrap();
+        let search = Search { filter: Some(Filter::Match(expression)), ..Search::top(1, Ranking::Listing) };
+        let highlighter = Highlighter::new(&search, TokenRule::V1, true);
+        let mut focus = Focus::new(&highlighter.phrases.proximities, 0);
+        let mut position = 0;
+        analyzer::for_each_token(&text, |token, bytes| {
+            let is_last = |phrase: &&Phrase| phrase.words.last().is_some_and(|word| word.matches(token));
+            let ending =
+                highlighter.phrases.all.iter().filter(is_last).filter(|it| it.words.len() <= position + 1);
+            ending.for_each(|phrase| _ = focus.note(phrase, position, bytes.clone()));
+            position += 1;
+        });
+        assert!(focus.grown_bytes() < 256 << 10, "{right}: {}", focus.grown_bytes());
+    }
+}
