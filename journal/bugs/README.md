@@ -967,4 +967,8 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [After many tags a node can't start within its limit](memory-and-time/bug-tags-keep-a-node-from-starting.md)
 - [A load that fits is refused, for as long as it keeps trying](memory-and-time/bug-threads-keep-freed-memory.md)
 - [Six kinds of read took more memory than they reserved](memory-and-time/bug-unreserved-in-the-sweep.md)
+- [The first batch after a write to many shards passes the memory limit, and finds no live replica](memory-and-time/bug-batch-after-a-write-to-many-shards.md)
+- [A batch among copies passes the memory limit](memory-and-time/bug-survivors-of-a-batch-are-in-no-room.md)
+- [Filtered batches pass the memory limit](memory-and-time/bug-filters-of-a-batch-are-in-no-room.md)
+- [The excerpt for `NOT W/n` is `too_large`, or shows what a nested proximity rules out](memory-and-time/bug-excerpt-of-an-exclusion-is-too-large.md)
 - [The look for copies read a segment hundreds of times](memory-and-time/bug-look-for-copies-runs-away.md)

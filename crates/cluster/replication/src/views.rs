@@ -6,10 +6,10 @@ use std::sync::Arc;
 use tideline_index::View;
 use tideline_model::{DocId, Error, ErrorCode, NodeId, Result, Snapshot};
 use tideline_state::{ClusterState, Collection, Concern, IdHashes, ShardRef};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Replicas;
-use crate::replica::Replica;
+use crate::replica::{PART_FETCH_TIMEOUT, Replica};
 use crate::table::ReplicaTable;
 
 impl Replicas {
@@ -36,7 +36,7 @@ impl Replicas {
     }
 
     /// A much cheaper form of [`Self::view`] for many shards, each with the write that it needs. A shard's
-    /// result is `None` if `view` would have to wait or would fail, which is rare.
+    /// result is `None` if `view` would have to wait or would fail, as it often does after a write.
     pub fn views_at_once(
         &self,
         wanted: impl Iterator<Item = (ShardRef, Snapshot)>,
@@ -54,6 +54,23 @@ impl Replicas {
                 .view_at_once(needs, at)
         };
         wanted.map(view).collect()
+    }
+
+    /// Waits until these replicas have applied the writes that they need. They do so side by side, but only one is
+    /// waited for at a time, so the wait takes no memory and no timer for each.
+    ///
+    /// It gives up once a replica has been waited for in vain. [`Self::view`] then says what is wrong with each.
+    pub async fn catch_up(&self, wanted: Vec<(ShardRef, Snapshot)>, at: Snapshot, coordinator: NodeId) {
+        for (shard_ref, needs) in &wanted {
+            self.replica(*shard_ref).inspect(|replica| replica.want(*needs));
+        }
+        for (shard_ref, needs) in wanted {
+            let began = Instant::now();
+            let has_failed = self.view(shard_ref, needs, at, coordinator).await.is_err();
+            if has_failed && began.elapsed() >= PART_FETCH_TIMEOUT.min(self.settings.readiness_timeout) {
+                return;
+            }
+        }
     }
 
     /// A view that has the document, and these attributes of it, as the newest snapshot of `collection` has. This node knows

@@ -4,6 +4,7 @@
 mod answers;
 mod group_tallies;
 mod groups;
+mod many_shards;
 mod pasts;
 
 use std::mem::take;
@@ -55,9 +56,6 @@ const DECODING_FACTOR: usize = 2;
 /// What a scan takes for each hit that it may return: among its best so far, as a key, and in a frame.
 const HIT_BYTES: usize = 128;
 const COPIES_OF_TERMS: usize = 4;
-/// What the work on one shard takes before it reserves anything, unless the shards share a scan. A few go uncounted.
-const PART_BYTES: usize = 10 << 10;
-const FEW_PARTS: usize = 64;
 
 pub(crate) struct Worker {
     env: Env,
@@ -93,6 +91,8 @@ struct LeafTask {
     /// When the node received it.
     began: Instant,
     has_waited: AtomicBool,
+    /// Whether the node was at work on many shards when it began.
+    is_in_crowd: bool,
     /// Where it reserves the memory that it works in.
     room: Room,
     /// See [`View::keep_history`].
@@ -250,10 +250,6 @@ fn decode_task(encoded: Bytes, room: &Room) -> Result<Option<(Task, Held)>> {
     Ok(Some((task, held)))
 }
 
-fn is_scan(task: &Task) -> bool {
-    matches!(task, Task::Scan(_) | Task::ScanWhole(_) | Task::Statistics(_))
-}
-
 /// Whether the statistics read no file of history, and take little more than a look-up for each term and segment.
 fn needs_few_look_ups(view: &View, text: &TextQuery) -> bool {
     let is_plain = |among: &Filter| among.value_bytes() <= QUICK_AMONG_BYTES && among.is_simple();
@@ -273,7 +269,7 @@ impl LeafTask {
         began: Instant,
         room: Room,
     ) -> Self {
-        worker.running.fetch_add(shards, Ordering::Relaxed);
+        let is_in_crowd = worker.running.fetch_add(shards, Ordering::Relaxed) >= many_shards::FEW_SHARDS;
         worker.delegated.fetch_add((shards == 0).into(), Ordering::Relaxed);
         Self {
             worker,
@@ -282,7 +278,8 @@ impl LeafTask {
             shards,
             began,
             has_waited: AtomicBool::new(false),
-            room,
+            is_in_crowd,
+            room: if is_in_crowd { room.in_crowd() } else { room },
             history: Mutex::default(),
             copies_of_terms: Semaphore::new(COPIES_OF_TERMS),
         }
@@ -291,10 +288,8 @@ impl LeafTask {
     async fn run(&self, task: Result<(Task, Held)>) {
         let take_dealt = |(mut task, mut held): (Task, Held)| {
             dealing::take_dealt(&mut task, &self.ask.shard_requests, &mut held)?;
-            let parts = self.ask.shard_requests.len();
-            let for_parts = PART_BYTES * parts.saturating_sub(FEW_PARTS);
-            held.add(bytes_for_terms(&task, parts) + if is_scan(&task) { 0 } else { for_parts })
-                .map(|()| (task, held))
+            held.add(bytes_for_terms(&task, self.ask.shard_requests.len()))?;
+            Ok((task, (held, self.hold_for_shards()?)))
         };
         let (task, _held) = match task.and_then(take_dealt) {
             Ok(task) => task,
@@ -358,9 +353,11 @@ impl LeafTask {
     /// Each answer comes with the memory that is needed until it has been sent.
     async fn send_each<'a, A: Future<Output = Result<(Bytes, Held)>>>(
         &self,
-        parts: Vec<&'a ShardRequest>,
+        mut parts: Vec<&'a ShardRequest>,
         work: impl Fn(&'a ShardRequest) -> A,
     ) {
+        self.wait_if_many_are_behind(&parts).await;
+        let _futures = self.hold_or_refuse(&mut parts);
         let open = AtomicUsize::new(parts.len());
         let answer = async |part: &'a ShardRequest| {
             let answer = work(part).await;
@@ -420,10 +417,15 @@ impl LeafTask {
             Ok(Member { key: self.key(part), view, share })
         };
         let member = async |part| ready(part).await.map_err(|error| self.refuse(self.key(part), error)).ok();
-        let (mut members, others) = match &with_related {
-            Some(_) => (Vec::new(), self.ask.shard_requests.iter().collect()),
+        let (mut members, mut others) = match &with_related {
+            Some(_) => {
+                let all = Vec::from_iter(&self.ask.shard_requests);
+                self.wait_if_many_are_behind(&all).await;
+                (Vec::new(), all)
+            }
             None => self.members_at_once(query.ranking.text()).await,
         };
+        let _futures = self.hold_or_refuse(&mut others);
         members.extend(join_all(others.into_iter().map(member)).await.into_iter().flatten());
         members
     }
@@ -432,7 +434,7 @@ impl LeafTask {
     /// With hundreds of small shards, a future for each would cost more than their work.
     async fn members_at_once(&self, text: Option<&TextQuery>) -> (Vec<Member>, Vec<&ShardRequest>) {
         let wanted = self.ask.shard_requests.iter().map(|part| (self.key(part), part.needs));
-        let views = self.worker.replication.replicas.views_at_once(wanted, self.ask.snapshot);
+        let views = self.ready_views(wanted).await;
         let mut ready = Vec::with_capacity(views.len());
         let mut others = Vec::new();
         let is_usable = self.check_lineage().is_ok();

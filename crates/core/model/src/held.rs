@@ -6,13 +6,19 @@ use crate::{Error, ErrorCode, Result};
 
 /// Memory is reserved in multiples of this, and work that needs less reserves none.
 const UNIT_BYTES: usize = 64 << 10;
+/// [In a crowd](Room::in_crowd), only so much goes unreserved. Any search takes more than this whatever it asks.
+const FREE_IN_CROWD_BYTES: usize = 16 << 10;
 
 /// Memory that stays reserved until this is dropped.
 pub type Reserved = Box<dyn Send + Sync>;
 
 /// Where memory is reserved.
 #[derive(Clone)]
-pub struct Room(Option<Arc<Reserve>>);
+pub struct Room {
+    reserve: Option<Arc<Reserve>>,
+    /// Work that needs no more than this reserves nothing.
+    free_bytes: usize,
+}
 
 /// Takes a number of bytes, and whether they are for a cache.
 type Reserve = dyn Fn(usize, bool) -> Result<Reserved> + Send + Sync;
@@ -27,7 +33,7 @@ pub struct Held {
 
 impl Room {
     /// It refuses all work but such as needs to reserve nothing.
-    pub const NONE: Self = Self(None);
+    pub const NONE: Self = Self { reserve: None, free_bytes: UNIT_BYTES };
 
     /// For tests, and for programs that are no node. `testing/tidy` keeps it out of a node's code.
     pub fn without_limit() -> Self {
@@ -41,7 +47,12 @@ impl Room {
 
     /// Like [`Self::new`], but `reserve` is also told whether [`Self::hold_for_cache`] has asked.
     pub fn with_caches(reserve: impl Fn(usize, bool) -> Result<Reserved> + Send + Sync + 'static) -> Self {
-        Self(Some(Arc::new(reserve)))
+        Self { reserve: Some(Arc::new(reserve)), free_bytes: UNIT_BYTES }
+    }
+
+    /// The same room, for one of so many pieces of work that what each may leave unreserved would add up.
+    pub fn in_crowd(self) -> Self {
+        Self { free_bytes: FREE_IN_CROWD_BYTES, ..self }
     }
 
     /// Reserves for reading something that stays in memory after the work. Keep the result until it has been read.
@@ -51,7 +62,7 @@ impl Room {
 
     fn reserve(&self, bytes: usize, is_for_cache: bool) -> Result<Reserved> {
         let lacking = || Error::new(ErrorCode::TooLarge, "no memory has been set aside for this work");
-        self.0.as_ref().ok_or_else(lacking)?(bytes, is_for_cache)
+        self.reserve.as_ref().ok_or_else(lacking)?(bytes, is_for_cache)
     }
 
     /// A reservation that is still empty.
@@ -86,8 +97,9 @@ impl Held {
     /// Makes the reservation at least this large.
     #[inline]
     pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
-        if bytes > self.reserved_bytes.max(UNIT_BYTES) {
-            let more = (bytes - self.reserved_bytes).next_multiple_of(UNIT_BYTES);
+        if bytes > self.reserved_bytes.max(self.room.free_bytes) {
+            let more =
+                bytes.next_multiple_of(UNIT_BYTES.min(bytes.next_power_of_two())) - self.reserved_bytes;
             self.reserved.push(self.room.reserve(more, false)?);
             self.reserved_bytes += more;
         }

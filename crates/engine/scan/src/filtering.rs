@@ -44,6 +44,15 @@ impl Passing {
     }
 }
 
+/// The memory that a set of the segment's documents keeps alive. One that the segment remembers counts too, since the
+/// segment may forget it at any time.
+pub fn bytes_of(documents: &DocSet, segment: &SegmentView) -> usize {
+    if documents.is_range() || documents.is_same_as(&segment.visible().within(documents.bounds())) {
+        return 0;
+    }
+    documents.own_bytes().max(documents.bounds().len() / 8)
+}
+
 pub enum Progress {
     /// This many more turns could begin at once. If it is 0, other threads are doing all that is left.
     Turns(usize),
@@ -83,6 +92,8 @@ struct State {
     evaluated: Vec<usize>,
     /// The memory of the matchers that are kept. Small ones reserve nothing by themselves.
     kept: Held,
+    /// The memory of the sets that have been found.
+    found: Held,
 }
 
 enum Task {
@@ -101,9 +112,15 @@ struct Stretch {
 
 impl Filtering {
     pub fn new(shards: Arc<Shards>, query: Arc<ShardQuery>, settings: Settings, room: Room) -> Self {
-        let (digest, state) = (OnceLock::new(), Mutex::new(State { kept: room.held(), ..State::default() }));
+        let state = State { kept: room.held(), found: room.held(), ..State::default() };
+        let (digest, state) = (OnceLock::new(), Mutex::new(state));
         let shared = Shared { shards, query, digest, slice_rows: settings.slice_rows, room, state };
         Self { shared: Arc::new(shared), paused: Mutex::default() }
+    }
+
+    /// The reservation for the result. Only the turn that has got that may take it.
+    pub fn take_held(&self) -> Held {
+        std::mem::take(&mut self.shared.state.lock().found)
     }
 
     /// The first turn must end before another begins.
@@ -155,6 +172,9 @@ impl Shared {
                         false => stretch.matcher.candidates(postings, documents, pace).await?,
                     };
                     let mut state = self.state.lock();
+                    if stretch.is_last(&state) {
+                        state.found.add(bytes_of(&stretch.documents, &segments[stretch.segment]))?;
+                    }
                     self.add_outcome(&mut state, stretch);
                     state
                 }
@@ -194,7 +214,8 @@ impl Shared {
         let mut state = self.state.lock();
         state.evaluated.extend(is_new.then_some(segment));
         self.add_selection(&mut state, segment, selection, candidates);
-        Ok(())
+        let bytes = bytes_of(&state.passing[segment].documents, reader);
+        state.found.add(bytes)
     }
 
     /// A sort can't pause, so the patches of its attribute are folded here, even if there is no filter. Once
@@ -263,8 +284,7 @@ impl Shared {
 
     /// The stretch now holds the documents that its task has left.
     fn add_outcome(&self, state: &mut State, mut stretch: Stretch) {
-        let is_deferred = state.passing[stretch.segment].unconfirmed.is_some();
-        if stretch.are_candidates || is_deferred || !stretch.matcher.needs_positions() {
+        if stretch.is_last(state) {
             return state.matched.push((stretch.segment, stretch.documents));
         }
         stretch.are_candidates = true;
@@ -283,6 +303,12 @@ impl Shared {
 }
 
 impl Stretch {
+    /// Whether no task follows its own.
+    fn is_last(&self, state: &State) -> bool {
+        let is_deferred = state.passing[self.segment].unconfirmed.is_some();
+        self.are_candidates || is_deferred || !self.matcher.needs_positions()
+    }
+
     fn cut(&self, span: u32) -> impl Iterator<Item = Self> {
         self.documents.cut(span).map(|documents| Self { documents, matcher: self.matcher.clone(), ..*self })
     }

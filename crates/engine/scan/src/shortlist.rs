@@ -147,6 +147,13 @@ impl Shortlist {
         self.pruned_len
     }
 
+    /// The memory of its survivors, once it has taken so many `more`.
+    #[inline]
+    pub fn bytes_with(&self, more: usize) -> usize {
+        let (capacity, needed) = (self.survivors.capacity(), self.survivors.len() + more);
+        size_of::<Survivor>() * if needed > capacity { needed.max(2 * capacity) } else { capacity }
+    }
+
     pub fn survivors(&self) -> &[Survivor] {
         &self.survivors
     }

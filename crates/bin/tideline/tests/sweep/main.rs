@@ -3,8 +3,9 @@
 //!
 //! Each case runs at some size and at eight times that, which is three doublings. Only the growth is judged, so buffers
 //! of a fixed size don't count. The tests print every cost. `requests` doubles what the limits name, and `data` what a
-//! node holds.
+//! node holds. `batches` crosses the second with many searches at once.
 
+mod batches;
 mod data;
 mod driver;
 mod measured;
@@ -35,13 +36,13 @@ enum Flaw {
     Stall,
 }
 
-fn flaws([small, large]: [Cost; 2]) -> Vec<Flaw> {
+fn flaws([small, large]: [Cost; 2], spare_bytes: u64) -> Vec<Flaw> {
     let unreserved = |cost: Cost| cost.peak_bytes.saturating_sub(cost.reserved_bytes);
     let has_too_much_work = large.allocations
         > u64::from(MOST_WORK_GROWTH) * small.allocations + SPARE_ALLOCATIONS
         || large.cpu > MOST_WORK_GROWTH * small.cpu + SPARE_CPU;
     let all = [
-        (Flaw::Unreserved, unreserved(large) > unreserved(small) + SPARE_BYTES),
+        (Flaw::Unreserved, unreserved(large) > unreserved(small) + spare_bytes),
         (Flaw::Work, has_too_much_work),
         (Flaw::Stall, large.stall > large.cpu / 2 + SPARE_CPU),
     ];
@@ -50,11 +51,15 @@ fn flaws([small, large]: [Cost; 2]) -> Vec<Flaw> {
 
 /// Prints each case's costs, and fails if any has a flaw.
 fn judge(cases: impl IntoIterator<Item = (String, [Cost; 2])>) {
+    judge_sparing(SPARE_BYTES, cases);
+}
+
+fn judge_sparing(spare_bytes: u64, cases: impl IntoIterator<Item = (String, [Cost; 2])>) {
     let mut flawed = Vec::new();
     for (name, costs) in cases {
         let [peak, reserved] = [costs.map(|it| it.peak_bytes >> 10), costs.map(|it| it.reserved_bytes >> 10)];
         let [cpu, stall] = [costs.map(|it| it.cpu.as_millis()), costs.map(|it| it.stall.as_millis())];
-        let (allocations, flaws) = (costs.map(|it| it.allocations), flaws(costs));
+        let (allocations, flaws) = (costs.map(|it| it.allocations), flaws(costs, spare_bytes));
         println!(
             "{name}: {peak:?} KiB of {reserved:?}, {allocations:?} allocations, {cpu:?} ms, stalls {stall:?} {flaws:?}"
         );

@@ -41,7 +41,7 @@ pub(crate) const FOLDER: &str = "shards";
 pub const EMPTY_REPLICA_BYTES: u64 = 8 << 10;
 /// How long a search waits for a replica that has to fetch a part from its peers. That is long enough to ask
 /// two of them. After that the search is better off with one of the replicas that stored the part.
-const PART_FETCH_TIMEOUT: Duration = Duration::from_millis(250);
+pub(crate) const PART_FETCH_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The handle through which searches, peers and the table reach a replica.
 pub(crate) struct Replica {

@@ -26,7 +26,9 @@ impl LeafTask {
         let query = Arc::new(query);
         let tally =
             async |part| self.tally_group(part, &query).await.map_err(|it| self.refuse_group(part, it));
-        let answers = join_all(self.ask.shard_requests.iter().map(tally)).await;
+        let mut parts = Vec::from_iter(&self.ask.shard_requests);
+        let _futures = self.hold_or_refuse(&mut parts);
+        let answers = join_all(parts.into_iter().map(tally)).await;
         self.report_times();
         for (part, answer) in self.ask.shard_requests.iter().zip(answers) {
             if let Ok((tallies, _held)) = answer {

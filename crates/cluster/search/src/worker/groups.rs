@@ -108,7 +108,9 @@ impl LeafTask {
         let group = async |part| {
             self.group(part, text.as_ref(), related).await.map_err(|it| self.refuse_group(part, it)).ok()
         };
-        join_all(self.ask.shard_requests.iter().map(group)).await.into_iter().flatten().collect()
+        let mut parts = Vec::from_iter(&self.ask.shard_requests);
+        let _futures = self.hold_or_refuse(&mut parts);
+        join_all(parts.into_iter().map(group)).await.into_iter().flatten().collect()
     }
 
     async fn group<'a>(
@@ -172,12 +174,14 @@ impl LeafTask {
 
     pub(super) async fn views_of(&self, part: &ShardRequest) -> Result<Vec<View>, Refusal> {
         let wanted = part.group.iter().map(|shard| (key_of(shard), shard.needs));
-        let mut views = self.worker.replication.replicas.views_at_once(wanted, self.ask.snapshot);
+        let mut views = self.ready_views(wanted).await;
         let is_usable = self.check_lineage().is_ok();
         views.iter_mut().for_each(|view| {
             _ = view.take_if(|it| !is_usable || !it.is_in_memory() && it.may_load_history())
         });
         self.history.lock().extend(views.iter().flatten().flat_map(View::keep_history));
+        let futures = views.iter().filter(|view| view.is_none()).count();
+        let _futures = self.hold_for_futures(futures).map_err(|error| blame(part, (0, error)))?;
         let lacking = part.group.iter().zip(&mut views).filter(|(_, view)| view.is_none());
         let wait = async |(shard, view): (GroupedShard, &mut Option<View>)| {
             let ready = async { self.with_history(self.view_of(key_of(shard), shard.needs).await?).await };

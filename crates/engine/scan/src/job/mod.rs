@@ -26,14 +26,16 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tideline_index::SegmentView;
 use tideline_kernels::{prefetch_to_write, prefetch_whole};
-use tideline_model::{Advisor, Error, ErrorCode, RankKey, Ranking, Result, Room, ShardHits, ShardQuery};
+use tideline_model::{
+    Advisor, Error, ErrorCode, Held, RankKey, Ranking, Result, Room, ShardHits, ShardQuery,
+};
 use tideline_postings::DocSet;
 use tideline_scheduler::{Lane, RequestContext};
 use tideline_vectors::RotatedQueries;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::filtering::{Filtering, Passing, Progress};
+use crate::filtering::{Filtering, Passing, Progress, bytes_of};
 use crate::plan::{Plan, Slice, TEXT_SLICE_FACTOR};
 use crate::settings::Settings;
 use crate::shards::{Segments, Shards};
@@ -41,7 +43,7 @@ use crate::top::{Found, Top};
 use best_texts::{BestTextSearch, BestTexts};
 use collector::Collector;
 use confirming::Confirming;
-use copies::CopyScan;
+use copies::{Aside, CopyScan};
 use parking::Parking;
 use required::Required;
 use rescore::RescoreQueue;
@@ -59,6 +61,8 @@ const MAX_SHARED_TERMS: usize = 128;
 const MAX_SHORT_TURN_TERMS: usize = 256;
 /// A search for so many hits by vector soon uses more time than a short request may.
 const LEAST_LONG_HITS: u64 = 4096;
+/// A slice in a plan that has doubled, and among those that wait for a shared sweep.
+const SLICE_BYTES: usize = 3 * size_of::<Slice>();
 
 /// What a job needs after a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +111,8 @@ pub struct Job {
     best_text_search: OnceLock<BestTextSearch>,
     best_texts: OnceLock<BestTexts>,
     plan: OnceLock<Plan>,
+    /// The memory of the plan, and of the sets of documents that its slices share.
+    held_for_plan: OnceLock<Held>,
     /// It is set before the plan if the plan's slices hold only candidates for the filter, and then scans them.
     confirming: OnceLock<Confirming>,
     next_slice: AtomicUsize,
@@ -150,7 +156,7 @@ impl Job {
             best_text_search: OnceLock::new(),
             best_texts: OnceLock::new(),
             filtering: Filtering::new(shards.clone(), query.clone(), settings, room.clone()),
-            rescore_queue: Mutex::new(RescoreQueue::new(query.limit)),
+            rescore_queue: Mutex::new(RescoreQueue::new(query.limit, &room)),
             rotated: RotatedQueries::default(),
             parking: Parking::default(),
             top: Mutex::new(Top::new(query.limit)),
@@ -166,6 +172,7 @@ impl Job {
             place,
             reply,
             plan: OnceLock::new(),
+            held_for_plan: OnceLock::new(),
             confirming: OnceLock::new(),
             next_slice: AtomicUsize::new(0),
             begun: AtomicU64::new(0),
@@ -325,16 +332,14 @@ impl Job {
     fn work(&self) -> Result<Next> {
         self.check_wanted()?;
         if self.plan.get().is_none() {
-            let mut passing = match self.prepare()? {
+            let passing = match self.prepare()? {
                 Progress::Turns(turns) => return Ok(Next::Turns(turns)),
                 Progress::Done(passing) => passing,
             };
             if let Some(confirming) = Confirming::new(&passing) {
                 assert!(self.confirming.set(confirming).is_ok(), "one turn ends the filtering");
             }
-            self.keep_aside(self.set_copies_aside(&mut passing)?);
-            let is_wide = |documents| self.is_crowded && self.may_share(documents);
-            let mut plan = Plan::new(&self.shards, &self.query, &self.settings, passing, is_wide)?;
+            let mut plan = self.plan_for(passing)?;
             self.best_texts.get().into_iter().for_each(|texts| texts.deal_to(&mut plan.slices));
             // A predicted cutoff relies on each node's beginning at a random slice.
             let first = self.advisor.seed() as usize % plan.slices.len().max(1);
@@ -374,6 +379,21 @@ impl Job {
             }
         }
         Ok(Next::Turns(self.slices_left() + self.rescore_queue.lock().turns_due()))
+    }
+
+    /// Sets copies aside, cuts the other documents into slices, and reserves the memory of both.
+    fn plan_for(&self, mut passing: Vec<Passing>) -> Result<Plan> {
+        let aside = self.set_copies_aside(&mut passing)?;
+        let sets = passing.iter().zip(self.shards.segments()?.iter());
+        let set_bytes = sets.map(|(it, segment)| bytes_of(&it.documents, segment));
+        let set_bytes: usize = set_bytes.chain(aside.iter().map(Aside::bytes)).sum();
+        self.keep_aside(aside);
+        let is_wide = |documents| self.is_crowded && self.may_share(documents);
+        let plan = Plan::new(&self.shards, &self.query, &self.settings, passing, is_wide)?;
+        let mut held = self.filtering.take_held();
+        held.grow_to(set_bytes + SLICE_BYTES * plan.slices.len())?;
+        _ = self.held_for_plan.set(held);
+        Ok(plan)
     }
 
     /// Whether its sweeps of so many documents may be shared. A small scan would wait longer for others than it takes

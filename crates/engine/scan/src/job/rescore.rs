@@ -11,7 +11,7 @@
 //!
 //! A round is read block by block, by any number of threads, and ends before the next.
 
-use tideline_model::{RankKey, Ranking, Result, Score, score};
+use tideline_model::{Held, RankKey, Ranking, Result, Room, Score, score};
 
 use super::Job;
 use super::collector::Collector;
@@ -61,10 +61,12 @@ pub struct RescoreQueue {
     aside: Vec<Aside>,
     /// The number of survivors in all rounds so far.
     taken: usize,
+    /// The memory of `waiting` and `due`.
+    held: Held,
 }
 
 impl RescoreQueue {
-    pub fn new(limit: u32) -> Self {
+    pub fn new(limit: u32, room: &Room) -> Self {
         let (due, missed, readers, parked_parts, put_off, aside, taken) = Default::default();
         let waiting = Shortlist::new(limit, f32::NEG_INFINITY);
         let speculation = Speculation::new(limit);
@@ -81,6 +83,7 @@ impl RescoreQueue {
             put_off,
             aside,
             taken,
+            held: room.held(),
         }
     }
 
@@ -96,12 +99,18 @@ impl RescoreQueue {
     /// Takes one slice's survivors. Those that have been scored already need not wait for a round.
     fn accept(&mut self, job: &Job, mut new: Shortlist) -> Result<()> {
         let scored = new.take_scored();
+        self.reserve_for(new.survivors().len())?;
         self.waiting.append(new);
         let Some(first) = scored.first() else { return Ok(()) };
         self.taken += scored.len();
         let mut collector = Collector::new(job, job.segments(), first.segment);
         scored.iter().for_each(|it| collector.offer(it.ordinal, Score::new(it.upper)));
         collector.refresh()
+    }
+
+    /// Among copies a search keeps thousands for each hit, and hundreds of searches may do so at once.
+    fn reserve_for(&mut self, more: usize) -> Result<()> {
+        self.held.grow_to(self.waiting.bytes_with(more) + size_of::<Survivor>() * self.due.capacity())
     }
 
     fn end_part(&mut self, job: &Job) {
@@ -149,6 +158,7 @@ impl RescoreQueue {
                 .extend(self.put_off.drain(self.put_off.len().saturating_sub(PUT_OFF_SLICES_A_ROUND)..));
         }
         self.taken += self.due.len();
+        job.or_fail(self.reserve_for(0));
         self.turns_due() > 0
     }
 
@@ -357,7 +367,7 @@ mod tests {
     fn any_work_that_is_left_keeps_the_queue_from_being_settled() {
         let slice = Slice { segment: 0, passing: DocSet::range(0..1), documents: 1, ..Slice::default() };
         let is_settled = |change: &dyn Fn(&mut RescoreQueue)| {
-            let mut rescore_queue = RescoreQueue::new(1);
+            let mut rescore_queue = RescoreQueue::new(1, &Room::NONE);
             change(&mut rescore_queue);
             rescore_queue.is_settled()
         };
@@ -377,7 +387,7 @@ mod tests {
 
     #[test]
     fn those_that_wait_and_those_that_are_due_share_one_limit() {
-        let mut rescore_queue = RescoreQueue::new(10);
+        let mut rescore_queue = RescoreQueue::new(10, &Room::NONE);
         (0..1000).for_each(|ordinal| rescore_queue.waiting.push(survivor(ordinal, 0.0, 1.0)));
         rescore_queue.waiting.take_best(0, 0.0);
         rescore_queue.due = vec![survivor(0, 0.0, 1.0); MAX_WAITING + 10 * MAX_WAITING_PER_HIT - 1000];

@@ -24,6 +24,12 @@ pub struct Aside {
     documents: DocSet,
 }
 
+impl Aside {
+    pub fn bytes(&self) -> usize {
+        self.documents.bounds().len() / 8
+    }
+}
+
 impl Job {
     /// Takes documents out of `passing`, which has an entry for each segment.
     pub(in crate::job) fn set_copies_aside(&self, passing: &mut [Passing]) -> Result<Vec<Aside>> {

@@ -10,7 +10,7 @@ use tideline_index::SegmentView;
 use tideline_kernels::{Isa, prefetch};
 use tideline_model::{Held, Result, Score};
 use tideline_postings::DocSet;
-use tideline_vectors::{BLOCK_ROWS, Block, CodedQuery, Request, WIDE_ROWS};
+use tideline_vectors::{Block, CodedQuery, Request, WIDE_ROWS};
 
 use super::Job;
 use super::best_texts::BestText;
@@ -24,6 +24,8 @@ pub use sum::vector_too_low;
 
 /// Every word of a block's bits.
 const ALL_WORDS: Range<usize> = 0..WIDE_ROWS as usize / 64;
+/// Shorter lists reserve nothing. Only the sweeps that threads have begun have any, so they can't add up to much.
+const SHORT_LIST_BYTES: usize = 32 << 10;
 
 /// One job's part in the sweep of one slice.
 pub struct SweepQuery<'a> {
@@ -46,7 +48,7 @@ pub struct SweepOutput {
     sum: Option<SumScan>,
     /// How many of the survivors came from earlier parts of the sweep.
     earlier: usize,
-    /// The memory for lists that outgrow those of a narrow slice.
+    /// The memory for long lists.
     held: Option<Held>,
 }
 
@@ -168,16 +170,21 @@ impl Job {
 }
 
 impl SweepOutput {
-    /// Only mass ties and the deepest searches list so many. Without room the job fails, and lists no more.
+    /// Only ties and deep searches have long lists.
     #[inline]
     fn reserve_if_long(&mut self, job: &Job) {
-        let listed = self.shortlist.survivors().len() + self.sum.as_ref().map_or(0, SumScan::kept);
-        if listed > BLOCK_ROWS as usize && self.held.is_none() {
-            let held = job.or_fail(job.room.hold(WIDE_ROWS as usize * size_of::<Survivor>()));
-            if held.is_none() {
-                self.shortlist.raise(f32::INFINITY);
-            }
-            self.held = Some(held.unwrap_or_default());
+        let bytes = self.shortlist.bytes_with(0) + self.sum.as_ref().map_or(0, SumScan::kept_bytes);
+        if bytes > SHORT_LIST_BYTES {
+            self.reserve(job, bytes);
+        }
+    }
+
+    /// Without room the job fails, and lists no more.
+    #[cold]
+    fn reserve(&mut self, job: &Job, bytes: usize) {
+        let held = self.held.get_or_insert_with(|| job.room.held());
+        if job.failure.get().is_some() || job.or_fail(held.grow_to(bytes)).is_none() {
+            self.shortlist.raise(f32::INFINITY);
         }
     }
 

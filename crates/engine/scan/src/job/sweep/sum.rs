@@ -61,9 +61,9 @@ impl SumScan {
         self.vector_needed
     }
 
-    /// How many documents wait for their texts.
-    pub fn kept(&self) -> usize {
-        self.kept.len()
+    /// The memory of the documents that wait for their texts.
+    pub fn kept_bytes(&self) -> usize {
+        self.kept.capacity() * size_of::<(u32, [f32; 2])>()
     }
 
     fn follow(&mut self, job: &Job, shortlist: &Shortlist) {
