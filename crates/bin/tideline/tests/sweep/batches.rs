@@ -12,7 +12,7 @@ use crate::{GROWTH, SPARE_BYTES, judge_sparing};
 /// As many as a batch runs at once.
 const SEARCHES: usize = 256;
 /// Each search has several reservations, which are free while they are small.
-const SPARE_BYTES_A_SEARCH: u64 = 48 << 10;
+const SPARE_BYTES_A_SEARCH: u64 = 80 << 10;
 
 /// A name, and the search at a place in the batch.
 type Kind = (&'static str, fn(usize) -> Value);
