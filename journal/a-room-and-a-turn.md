@@ -48,6 +48,21 @@ Its first runs found these, beside the known ones:
 | A page of history with 16,000 tiny documents | 28 MiB, with 17 reserved | Open. The page is bounded, but its maps are not counted. |
 | Facets over 256 shards | 10 KiB for each, unreserved | Reserved beyond 64 shards. |
 
+### Batches
+
+The sweep grew one thing at a time, and a tester then found three faults that need two: 256 searches at once, and many [shards](bugs/memory-and-time/bug-batch-after-a-write-to-many-shards.md), [copies](bugs/memory-and-time/bug-survivors-of-a-batch-are-in-no-room.md) or [documents behind a filter](bugs/memory-and-time/bug-filters-of-a-batch-are-in-no-room.md). It now crosses those, for each kind of search.
+
+| case | before: heap, reserved (MiB) | after |
+|---|---|---|
+| Vectors, 96 shards that are behind | 234, 2 | 29, 32 |
+| Facets, likewise | 368, 80 | 119, 160 |
+| Sums, 16,000 copies | 94, 2 | 78, 72 |
+| Fusions, filters on 240,000 documents | 24, 4 | 18, 4 |
+
+A reservation is free up to 64 KiB, which hides a filter on half a million documents. Reserving from the first byte would charge every small search several times, and get it refused on a full node. So only the attempts that find 64 shards at work have less, which is 16 KiB. The sweep spares each search of a batch 80 KiB for that.
+
+All shards could wait in turn. But then one that is gone would be refused only after the others' wait, so up to 16 still wait side by side.
+
 ## What it doesn't show
 
 - It has one node, so no frames between nodes, no coordinators and no splits. It leaves out the routes of archives, which a test lists.
