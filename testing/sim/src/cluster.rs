@@ -102,7 +102,7 @@ impl Cluster {
 
     pub fn step(&mut self) {
         let _span = tracing::error_span!("at", ms = self.now_ms).entered();
-        self.network.step(self.now_ms, &self.machines);
+        self.network.step(self.now_ms, STEP_MS, &self.machines);
         self.machines.values_mut().for_each(|machine| machine.run_for(STEP_MS));
         self.now_ms += STEP_MS;
         let cluster_of = |machine: &Machine| machine.inspect(|node| node.log.cluster_state().cluster_id())?;

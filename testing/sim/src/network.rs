@@ -8,7 +8,6 @@ use tideline_model::{Digest, NodeId, RankKey, Score};
 use tideline_protocol::{Frame, Order, Pruning, Reply, Rota, Scoring};
 use tideline_transport::{Handler, NoReply, Service, decode, encode};
 
-use crate::cluster::STEP_MS;
 use crate::machine::Machine;
 use crate::port::{Body, Outbox, Packet, Port};
 
@@ -75,7 +74,7 @@ impl SimulatedNetwork {
         Port::new(me, self.outbox.clone())
     }
 
-    pub fn step(&mut self, now_ms: u64, machines: &BTreeMap<NodeId, Machine>) {
+    pub fn step(&mut self, now_ms: u64, step_ms: u64, machines: &BTreeMap<NodeId, Machine>) {
         let outgoing = std::mem::take(&mut *self.outbox.lock());
         for packet in outgoing {
             self.route(now_ms, packet, machines);
@@ -89,17 +88,17 @@ impl SimulatedNetwork {
                 Some(_) => self.intakes.entry(packet.to).or_default().waiting.push_back(packet),
             }
         }
-        for packet in self.take_in(machines) {
+        for packet in self.take_in(step_ms, machines) {
             self.deliver(&machines[&packet.to], packet);
         }
     }
 
     /// The waiting packets that their nodes have time for in this step. Time that a node doesn't use is gone.
-    fn take_in(&mut self, machines: &BTreeMap<NodeId, Machine>) -> Vec<Packet> {
+    fn take_in(&mut self, step_ms: u64, machines: &BTreeMap<NodeId, Machine>) -> Vec<Packet> {
         let mut taken = Vec::new();
         for (_, intake) in self.intakes.iter_mut().filter(|(id, _)| !machines[id].paused) {
             intake.allowed_bytes =
-                intake.allowed_bytes.min(intake.bytes) + STEP_MS * self.intake_bytes_a_ms.unwrap_or(0);
+                intake.allowed_bytes.min(intake.bytes) + step_ms * self.intake_bytes_a_ms.unwrap_or(0);
             while let Some(packet) = intake.waiting.pop_front_if(|_| intake.bytes < intake.allowed_bytes) {
                 intake.bytes += PACKET_BYTES + packet.body.bytes();
                 taken.push(packet);
