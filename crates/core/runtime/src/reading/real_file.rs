@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
-use tideline_scheduler::{Phase, RequestContext, Wait, hand_over_core, note_wait};
+use tideline_scheduler::{Chore, Phase, RequestContext, Wait, hand_over_core, note_wait};
 
 use super::DiskReads;
 use super::bypass::{OPEN_BYTES, chore_beside_cache};
@@ -75,7 +75,9 @@ impl RealFile {
 
     pub(super) fn read_into(&self, offset: usize, out: &mut [u8]) -> io::Result<()> {
         let range = offset..offset + out.len();
-        if !range.is_empty() && !self.is_cached(range.clone()) {
+        // A split reads all of a shard several times. The kernel would take its cached pages for the ones in demand.
+        let is_for_split = range.len() >= LONG_READ_BYTES && chore_beside_cache() == Some(Chore::Split);
+        if is_for_split || !range.is_empty() && !self.is_cached(range.clone()) {
             let (context, began) = (RequestContext::current(), Instant::now());
             DiskReads::note(&context, &(range.start as u64..range.end as u64));
             let read = self.read_for_chore(offset, out).map(Ok).unwrap_or_else(|| {
