@@ -46,19 +46,26 @@ fn cluster_state_after_purge() -> ClusterState {
 }
 
 pub(crate) fn cluster_state_after_purge_by(name: Digest) -> ClusterState {
+    cluster_state_after_purges_by([name])
+}
+
+/// With a purge by each of these parts, from write 20 on.
+pub(crate) fn cluster_state_after_purges_by(names: impl IntoIterator<Item = Digest>) -> ClusterState {
     let mut cluster_state = cluster_state();
-    let holders = NODES.map(|node| (node, started(node))).into();
-    let ids = Default::default();
-    let commit = Commit {
-        collection: SHARD.collection,
-        key: IdempotencyHash::drawn(0),
-        digest: PART,
-        expires: Snapshot(20),
-        parts: vec![PartCopies { shard: SHARD.shard, name, bytes: 1, changes: PART, ids, holders }],
-        purges: true,
-        ..Commit::default()
-    };
-    cluster_state.apply(Snapshot(20), &Command::Commit(commit)).unwrap();
+    for (at, name) in (20..).zip(names) {
+        let holders = NODES.map(|node| (node, started(node))).into();
+        let ids = Default::default();
+        let commit = Commit {
+            collection: SHARD.collection,
+            key: IdempotencyHash::drawn(u128::from(at - 20)),
+            digest: PART,
+            expires: Snapshot(at),
+            parts: vec![PartCopies { shard: SHARD.shard, name, bytes: 1, changes: PART, ids, holders }],
+            purges: true,
+            ..Commit::default()
+        };
+        cluster_state.apply(Snapshot(at), &Command::Commit(commit)).unwrap();
+    }
     cluster_state
 }
 

@@ -1,7 +1,7 @@
 //! Limits how many jobs of each heavy kind run at once, however many replicas want one.
 
 use tideline_runtime::Chore;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::in_flight::DecodingLimit;
 use crate::replay_turns::ReplayTurns;
@@ -44,13 +44,23 @@ impl WorkLimits {
             large_parts: Semaphore::new(history::shards_at_once(settings).min(settings.cores)),
             merges: Semaphore::new(settings.cores.div_ceil(4)),
             copies: Semaphore::new(settings::COPIES_AT_ONCE),
-            divisions: Semaphore::new(settings.cores.div_ceil(2)),
+            divisions: Semaphore::new(divisions_at_once(settings)),
             copies_of_children: Semaphore::new(children.clamp(1, MOST_CHILDREN_AT_ONCE) as usize),
         }
     }
 }
 
+fn divisions_at_once(settings: &Settings) -> usize {
+    settings.cores.div_ceil(2)
+}
+
 impl Replicas {
+    /// While searches need the memory that a division takes, it runs alone.
+    pub(crate) async fn turn_to_divide(&self) -> SemaphorePermit<'_> {
+        let permits = if self.env.is_cache_scarce() { divisions_at_once(&self.settings) } else { 1 };
+        self.work_limits.divisions.acquire_many(permits as u32).await.expect("the semaphore is never closed")
+    }
+
     /// Runs blocking `work` on about `bytes` bytes, once the semaphore has a permit for it.
     pub(crate) async fn run_limited<T: Send + 'static>(
         &self,

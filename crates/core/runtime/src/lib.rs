@@ -195,6 +195,11 @@ impl Env {
         }
     }
 
+    /// Whether searches are running, and would miss any memory that other work takes from the page cache.
+    pub fn is_cache_scarce(&self) -> bool {
+        !self.simulated && reading::is_cache_scarce()
+    }
+
     /// Makes simulated work start promptly most of the time and late now and then, as on a real thread pool.
     /// That gives other tasks, and crashes, the chance to come in between.
     async fn simulate_thread_delay(&self) {

@@ -1,7 +1,7 @@
 //! The rule that says when a stored part may be deleted.
 
 use tideline_model::{Digest, Snapshot};
-use tideline_state::{ClusterState, ShardRef};
+use tideline_state::{ClusterState, ShardRef, ShardState};
 
 /// How long a node is obliged to keep a part. A greater lease is a longer one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -38,6 +38,17 @@ impl Lease {
     /// An out-of-date state can only keep a part longer. A state that has reached the expiry also holds every
     /// commit that could ever count on the part.
     pub fn reviewed(self, shard_ref: ShardRef, part: Digest, cluster_state: &ClusterState) -> Option<Lease> {
+        let find = |shard: &ShardState| Some(shard.pending.iter().rfind(|it| it.part == part)?.link.number);
+        self.reviewed_by(shard_ref, cluster_state, find)
+    }
+
+    /// Like [`Self::reviewed`], for a caller that has a quicker way to `find` the part's last write in the shard's queue.
+    pub(crate) fn reviewed_by(
+        self,
+        shard_ref: ShardRef,
+        cluster_state: &ClusterState,
+        find: impl FnOnce(&ShardState) -> Option<Snapshot>,
+    ) -> Option<Lease> {
         let Ok(collection) = cluster_state.collection_by_id(shard_ref.collection) else {
             let was_dropped = cluster_state.position().0 >= shard_ref.collection.0;
             return (!was_dropped).then_some(self);
@@ -52,8 +63,8 @@ impl Lease {
         };
         match self {
             Lease::Committed(number) => (shard.trimmed.number < number).then_some(self),
-            Lease::Until(expires) => match shard.pending.iter().rfind(|pending| pending.part == part) {
-                Some(pending) => Some(Lease::Committed(pending.link.number)),
+            Lease::Until(expires) => match find(shard) {
+                Some(number) => Some(Lease::Committed(number)),
                 None => (!cluster_state.has_expired(expires)).then_some(self),
             },
         }

@@ -158,7 +158,7 @@ impl Replicas {
 
     async fn divide(&self, parent: ShardRef, child: ShardRef, through: Snapshot) -> Result<CheckpointExport> {
         // The checkpoint is taken only when its turn has come, so that it is recent, and keeps no replaced file for long.
-        let _turn = self.work_limits.divisions.acquire().await.expect("the semaphore is never closed");
+        let _turn = self.turn_to_divide().await;
         self.view(parent, through, through, self.peers.me()).await?;
         let stopped = || Error::new(ErrorCode::ShardRejoining, "the replica is rejoining");
         let index = self.replica(parent).and_then(|replica| replica.serving_index()).ok_or_else(stopped)?;

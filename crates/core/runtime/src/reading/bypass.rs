@@ -35,10 +35,15 @@ pub fn do_files_fit_in_memory() -> bool {
     OPEN_BYTES.load(Relaxed) <= memory_bytes()
 }
 
-/// The chore that this thread is running, if its bytes would push out of the cache what searches need. The files need
-/// not exceed the memory for that, since the heap takes some of it and a split doubles them.
+/// Whether other work would push out of the cache what searches need. The files need not exceed the memory for that,
+/// since the heap takes some of it and a split doubles them.
+pub fn is_cache_scarce() -> bool {
+    are_searches_expected() && OPEN_BYTES.load(Relaxed) > memory_bytes() / 2
+}
+
+/// The chore that this thread is running, if it should leave the cache alone.
 pub fn chore_beside_cache() -> Option<Chore> {
-    current_chore().filter(|_| are_searches_expected() && OPEN_BYTES.load(Relaxed) > memory_bytes() / 2)
+    current_chore().filter(|_| is_cache_scarce())
 }
 
 fn memory_bytes() -> u64 {

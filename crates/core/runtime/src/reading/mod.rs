@@ -25,6 +25,7 @@ use bytes::Bytes;
 use tideline_scheduler::{Phase, RequestContext, Wait, hand_over_core, note_wait, timed};
 
 use crate::pages::aligned_bytes;
+pub(crate) use bypass::is_cache_scarce;
 #[cfg(target_os = "linux")]
 pub(crate) use bypass::{chore_beside_cache, do_files_fit_in_memory};
 use readers::Request;

@@ -67,6 +67,11 @@ impl Segment {
     /// About how much more memory a rewrite takes because of this input. The ids count twice, since they
     /// are listed and then read back from the new file.
     pub fn memory_to_rewrite(&self) -> u64 {
+        self.memory_to_rewrite_share(1.0)
+    }
+
+    /// Likewise, if the new file gets at most this share of the postings and codes.
+    pub fn memory_to_rewrite_share(&self, share: f64) -> u64 {
         let rows_bytes = 2 * (Rows::id_bytes(&self.sections, &Kind::ALL) + self.rows.patch_bytes)
             + BYTES_PER_MERGED_ROW * u64::from(self.rows.changes());
         if self.file.is_none() && self.spilled_bytes() == 0 {
@@ -83,7 +88,7 @@ impl Segment {
         };
         rows_bytes
             + COPIES_OF_COLUMNS * columns.sum::<u64>()
-            + content_bytes
+            + (content_bytes as f64 * share) as u64
             + self.patch_log().heap_bytes()
             + self.patch_log().memory_to_repack()
     }

@@ -13,6 +13,9 @@ use crate::segment::{FittedBasis, Kind, Segment, Source, Vectors};
 use crate::sweep::{Batch, Sweep};
 use crate::{CheckpointExport, FileListing, RewriteCost, ShardStore, View};
 
+/// A child has more than its share of the terms, and the gaps in its lists are no shorter.
+const SHARE_MARGIN: f64 = 1.5;
+
 /// Where the history of a shard ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HistoryEnd {
@@ -109,14 +112,17 @@ impl Division {
     /// keeps the result until it ends. If that fails, nothing has changed, and it can be called again.
     pub fn step<R>(&mut self, reserve: impl Fn(RewriteCost) -> Result<R>) -> Result<()> {
         let Some(inputs) = self.steps.last() else { return Ok(()) };
-        let whole = RewriteCost::to_rewrite(inputs);
-        let disk_bytes = (whole.disk_bytes as f64 * self.share.0 as f64 / self.share.1.max(1) as f64) as u64;
-        let _reservation = reserve(RewriteCost { disk_bytes, ..whole })?;
+        let share = self.share.0 as f64 / self.share.1.max(1) as f64;
+        let disk_bytes = (RewriteCost::to_rewrite(inputs).disk_bytes as f64 * share) as u64;
+        // What is reserved is taken from the planes of codes, without which searches read many more vectors.
+        let sources = sources_of(self.child, inputs)?;
+        let memory_bytes = memory_to_divide(inputs, &sources)?;
+        let _reservation = reserve(RewriteCost { disk_bytes, memory_bytes })?;
         let bases = parking_lot::Mutex::new(&mut self.bases);
         let choose_basis = |shard: &ShardStore, vectors: &Vectors| {
             shard.basis_for_child(vectors, self.vectors, &mut bases.lock(), |cost| reserve(cost).ok())
         };
-        let (sources, saved) = (sources_of(self.child, inputs)?, self.export.listing.durable);
+        let saved = self.export.listing.durable;
         let segments = self.shard.write_apart(inputs, sources, saved, choose_basis)?;
         // Two segments may have equal vector files, which are then one.
         let mut listed = BTreeSet::from_iter(self.export.listing.files.iter().map(|file| file.digest));
@@ -134,6 +140,24 @@ impl Division {
         assert!(self.is_done(), "a child's checkpoint must have all its changes");
         self.export
     }
+}
+
+/// A child may have a file's few long documents, so its share is judged by their sizes and not by their number.
+fn memory_to_divide(inputs: &[Arc<Segment>], sources: &[Source]) -> Result<u64> {
+    let mut bytes = 0;
+    for (place, input) in inputs.iter().enumerate() {
+        let (mut reader, row_map, documents) = (input.row_reader(), input.row_map()?, input.rows.documents());
+        let (mut record_bytes, mut vectors) = (0, 0);
+        for source in sources.iter().filter(|it| it.input == place && it.ordinal < documents) {
+            record_bytes += reader.record_span(source.ordinal)?.len();
+            vectors += row_map.rows_of(source.ordinal).len();
+        }
+        let all_bytes = documents.checked_sub(1).map_or(Ok(0..0), |last| reader.record_span(last))?.end;
+        let of = |own: usize, all: usize| own as f64 / all.max(1) as f64;
+        let share = of(record_bytes, all_bytes).max(of(vectors, row_map.rows() as usize));
+        bytes += input.memory_to_rewrite_share((SHARE_MARGIN * share).min(1.0));
+    }
+    Ok(bytes)
 }
 
 fn sources_of(child: ShardId, inputs: &[Arc<Segment>]) -> Result<Vec<Source>> {

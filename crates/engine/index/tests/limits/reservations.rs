@@ -390,3 +390,28 @@ fn two_files_are_regrouped_within_their_reservation_and_lose_only_what_was_purge
     drop(shard);
     assert!(documents(&open(1 << 30)) == before.0);
 }
+
+#[test]
+fn a_division_takes_what_it_reserves_which_is_less_for_a_smaller_child() {
+    let _turn = TURN.lock();
+    let (documents, shape) = (6000, Shape::Embedding);
+    let corpus =
+        Corpus::new(tideline_corpus::Settings { seed: 1, documents, dimensions: 512, words: 400, shape });
+    let (schema, folder) = (corpus.schema(), tempfile::tempdir().unwrap());
+    let disk = Arc::new(RealDisk::open(folder.path().into()).unwrap());
+    let shard = Arc::new(ShardStore::open(disk, "shard", schema.clone(), Settings::default()).unwrap());
+    apply(&shard, prepare(&schema, &schema.validate_write(corpus.write(0..documents)).unwrap().changes));
+    shard.checkpoint().unwrap();
+    let [of_half, of_quarter, _] = [2, 4, 30].map(|shards| {
+        let mut division = shard.clone().divide(tideline_model::ShardId::after_split(0, shards)).unwrap();
+        let reserved = Cell::new(0);
+        check(&format!("dividing by {shards}"), || {
+            let reserve = |cost: RewriteCost| Ok(reserved.replace(reserved.get() + cost.memory_bytes));
+            division.step(reserve).unwrap();
+            reserved.get()
+        });
+        assert!(division.is_done());
+        reserved.get()
+    });
+    assert!(of_quarter < of_half / 4 * 3);
+}

@@ -22,7 +22,7 @@ pub(super) struct Entries {
     committed: BTreeMap<ShardRef, BTreeSet<(Snapshot, Digest)>>,
     damaged: BTreeSet<Digest>,
     needed_bytes: BTreeMap<u64, u64>,
-    /// How often a lease has been reviewed.
+    /// How often a committed lease has been reviewed, or a write of a queue looked at.
     #[cfg(test)]
     pub reviews: std::cell::Cell<usize>,
 }
@@ -101,8 +101,10 @@ impl Entries {
 
     /// Brings the leases up to date, and drops the entries whose leases are over. Each is shown to `on_drop`.
     pub fn review(&mut self, cluster_state: &ClusterState, mut on_drop: impl FnMut(Entry)) {
+        let commits = self.new_commits(cluster_state);
         for name in self.uncommitted.clone() {
-            match self.reviewed(name, cluster_state) {
+            let Entry { lease, shard, .. } = self.by_name[&name];
+            match lease.reviewed_by(shard, cluster_state, |_| commits.get(&name).copied()) {
                 Some(lease) => self.update(name, |entry| Entry { lease, ..entry }),
                 None => self.remove(name).into_iter().for_each(&mut on_drop),
             }
@@ -112,6 +114,26 @@ impl Entries {
             of_shard.iter().map(|it| it.1).take_while(|&name| self.reviewed(name, cluster_state).is_none())
         });
         Vec::from_iter(over).into_iter().filter_map(|name| self.remove(name)).for_each(on_drop);
+    }
+
+    /// The writes that name parts which were not known to be committed. This passes over a queue only once, since the
+    /// slower a node is, the more parts are under way.
+    fn new_commits(&self, cluster_state: &ClusterState) -> BTreeMap<Digest, Snapshot> {
+        let (mut sought, mut commits) = (BTreeMap::<ShardRef, BTreeSet<Digest>>::new(), BTreeMap::new());
+        for &name in &self.uncommitted {
+            sought.entry(self.by_name[&name].shard).or_default().insert(name);
+        }
+        for (shard, mut names) in sought {
+            for write in cluster_state.shard(shard).into_iter().flat_map(|it| it.pending.iter().rev()) {
+                #[cfg(test)]
+                self.reviews.update(|count| count + 1);
+                commits.extend(names.take(&write.part).map(|name| (name, write.link.number)));
+                if names.is_empty() {
+                    break;
+                }
+            }
+        }
+        commits
     }
 
     fn reviewed(&self, name: Digest, cluster_state: &ClusterState) -> Option<Lease> {

@@ -81,6 +81,18 @@ fn a_collection_does_not_review_the_parts_that_stay() {
     assert_eq!((entries.len(), entries.reviews.get()), (200, 1));
 }
 
+#[test]
+fn a_collection_passes_over_a_queue_once_for_all_the_parts_that_are_under_way() {
+    let files = open(&MemoryDisk::default());
+    let under_way = |fill| (part(fill, 10).0, Lease::Until(Snapshot(1000)));
+    files.append(&Vec::from_iter((50..=150).map(under_way)), Instant::now()).unwrap();
+    let cluster_state = crate::tests::cluster_state_after_purges_by((0..100).map(|it| part(it, 10).0.name));
+    files.collect(&cluster_state).unwrap();
+    let entries = &files.catalog.lock().entries;
+    assert_eq!((entries.len(), entries.uncommitted().count(), entries.reviews.get()), (101, 51, 100 + 1));
+    assert_eq!(entries[&part(70, 10).0.name].lease, Lease::Committed(Snapshot(90)));
+}
+
 /// Collection 20 has been dropped, and 99 is yet to come.
 fn after_a_drop() -> ClusterState {
     let mut cluster_state = ClusterState::default();
