@@ -15,6 +15,8 @@ use crate::{CheckpointExport, FileListing, RewriteCost, ShardStore, View};
 
 /// A child has more than its share of the terms, and the gaps in its lists are no shorter.
 const SHARE_MARGIN: f64 = 1.5;
+/// The buffers of two new files, and of the reads, are as large for any share.
+const UNSHARED_BYTES: u64 = 8 << 20;
 
 /// Where the history of a shard ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -157,7 +159,7 @@ fn memory_to_divide(inputs: &[Arc<Segment>], sources: &[Source]) -> Result<u64> 
         let share = of(record_bytes, all_bytes).max(of(vectors, row_map.rows() as usize));
         bytes += input.memory_to_rewrite_share((SHARE_MARGIN * share).min(1.0));
     }
-    Ok(bytes)
+    Ok((bytes + UNSHARED_BYTES).min(RewriteCost::to_rewrite(inputs).memory_bytes))
 }
 
 fn sources_of(child: ShardId, inputs: &[Arc<Segment>]) -> Result<Vec<Source>> {

@@ -402,7 +402,7 @@ fn a_division_takes_what_it_reserves_which_is_less_for_a_smaller_child() {
     let shard = Arc::new(ShardStore::open(disk, "shard", schema.clone(), Settings::default()).unwrap());
     apply(&shard, prepare(&schema, &schema.validate_write(corpus.write(0..documents)).unwrap().changes));
     shard.checkpoint().unwrap();
-    let [of_half, of_quarter, _] = [2, 4, 30].map(|shards| {
+    let [of_half, _, of_thirtieth] = [2, 4, 30].map(|shards| {
         let mut division = shard.clone().divide(tideline_model::ShardId::after_split(0, shards)).unwrap();
         let reserved = Cell::new(0);
         check(&format!("dividing by {shards}"), || {
@@ -413,5 +413,5 @@ fn a_division_takes_what_it_reserves_which_is_less_for_a_smaller_child() {
         assert!(division.is_done());
         reserved.get()
     });
-    assert!(of_quarter < of_half / 4 * 3);
+    assert!(of_thirtieth < of_half / 2);
 }
