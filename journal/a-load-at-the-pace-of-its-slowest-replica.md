@@ -22,3 +22,10 @@ A write needs a majority, so a load went at the pace of the second-fastest repli
 - **Only serving replicas counted at first.** A replica that misses the first parts of a new collection is still starting, and was 200 writes behind before anybody waited. So any open replica counts.
 - **That made a lone large document wait** for a node that was replaying after a restart. So 2 MiB in 9 s pass in any case.
 - **A node first had to show progress in each round.** The load ran freely meanwhile, which doubled the round and made a replica at a fifth of the speed look hopeless. Progress is now remembered for 4 s.
+- **Applying was taken for keeping up.** A real node that ran for 45% of the time stayed within 16 writes, but its checkpoints have a low priority, and what it had not saved filled its memory.
+  So a replica with three checkpoints' worth of unsaved writes, or half that on a short node, answers with its last saved write.
+
+## At the target's size
+
+With 400 nodes that all coordinate a load, a healthy node is asked 270 times a second, which is no more than it gets parts. One that is waited for is asked five times a second by each.
+A dead node is never waited for, however long it stays away.

@@ -34,3 +34,24 @@ At 1,000 searches a second, of a highest rate of 1,450, the split from 27 shards
 
 An erasure waits for the running merge, and one that comes during a split waits for its child. So no chore pauses meanwhile, and a purge can cost searches their protection until that child is copied.
 Nor does a split pause once the writes since its checkpoint are a third of what the log keeps, or it might never end.
+
+## What the pauses gained, and what they didn't
+
+Three nodes of one core had 1 GB of files each in control groups of 768 MiB, and a fourth coordinated. They got 230 searches and 20 writes a second; with the slower disk below, 300 had held and 400 had not.
+Three shards were split into twelve. Each figure is from one run on a Zen 5 whose load was 60 to 160 on 32 cores, so only large differences mean anything, and the last run had the quietest machine.
+
+| disk | program | split, s | missed during it | in the next 40 s |
+|---|---|---|---|---|
+| 20,000 reads and 250 MiB a second | Before | 56 | 20% | 3.6% |
+| | With the pauses | 104 | 2.9% | 14% |
+| | And a split's cached pages are read from the disk too, so that the kernel doesn't take them for wanted | 47 | 0.08% | 0.16% |
+| 3,000 reads and 100 MiB a second | Before | 116 | 83% | 88% |
+| | With the pauses, and even with 1 GiB | 330 | 72% | 85% |
+
+**The pauses alone failed on the separate machines,** where 18% missed. In the last two minutes the median node did no work for the split, and still read the disk 2.5 times as often for its searches.
+The children's codes and term tables are in memory beside the parents', and take 0.8 GiB from the page cache. The slow disk above shows the same: it serves 40 searches a second once their pages no longer fit.
+
+Divisions also reserved a further gigabyte, as if they rewrote the whole parent. That held the nodes at the line above which no planes of codes are pinned.
+A division now reserves for its share, and runs alone while searches need the cache.
+
+**What is left** is to keep the children closed until the switch, or to switch one parent at a time. Neither was built.

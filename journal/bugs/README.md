@@ -926,6 +926,9 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A hung disk took its node past the memory limit](memory-and-time/bug-notes-pile-up-behind-a-hung-disk.md)
 - [Searches of old snapshots took a node past its memory limit](memory-and-time/bug-old-snapshots-outgrow-memory.md)
 - [The spare file kept no room on a file system that compresses](memory-and-time/bug-spare-file-compresses.md)
+- [A replica that was slower than a load never caught up](memory-and-time/bug-a-load-outruns-a-replica.md)
+- [Each garbage collection searched a queue once for every part under way](memory-and-time/bug-parts-under-way-search-the-queue.md)
+- [A copy's sender read the disk on an async thread](memory-and-time/bug-chunks-read-on-an-async-thread.md)
 - [A split under load got writes refused, and can get searches refused (partly open)](memory-and-time/bug-split-fails-requests.md)
 - [Three tests passed by trying again](memory-and-time/bug-tests-that-tried-again.md)
 - [Most routes didn't count their unread answers](memory-and-time/bug-unread-answers.md)

@@ -65,7 +65,8 @@ pub(crate) enum Request {
     Serving(Vec<ShardRef>),
     /// Has the node hold back new parts of the shard for so long. The reply is `()`. This needs cluster version 6.
     PauseWrites(ShardRef, std::time::Duration),
-    /// Asks for the last write that each of these shards has applied, if the node has it open. The reply is a
+    /// Asks for the last write that each of these shards has applied, if the node has it open, or else
+    /// saved if much is unsaved. The reply is a
     /// `Vec<(ShardRef, Snapshot)>`. This needs cluster version 8.
     Applied(Vec<ShardRef>),
     /// The reply is a `Result<BTreeMap<DocId, Snapshot>>`, with each id's last purge. 0.6.0 drops this.

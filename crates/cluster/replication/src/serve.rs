@@ -34,7 +34,8 @@ impl Replication {
                 encode(&Vec::from_iter(shards.into_iter().filter(|&it| self.serves(it))))
             }
             Request::Applied(shards) => {
-                let applied = |it| Some((it, self.replicas.replica(it)?.index()?.applied()));
+                let applied =
+                    |it| Some((it, self.replicas.digested_through(&*self.replicas.replica(it)?.index()?)));
                 encode(&Vec::from_iter(shards.into_iter().filter_map(applied)))
             }
             Request::PauseWrites(shard, pause) => {

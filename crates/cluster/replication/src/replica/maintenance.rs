@@ -84,6 +84,20 @@ impl Replicas {
         }
     }
 
+    /// How far the replica has kept up with a load. A slow node applies writes sooner than it saves them, at a low priority,
+    /// and so would fill its memory while it seemed to keep up.
+    pub(crate) fn digested_through(&self, index: &Index) -> Snapshot {
+        let memory = &self.env.memory;
+        let is_short = memory.needed_bytes() > memory.most_for_growth() / 4 * 3;
+        // A checkpoint is due at half of this.
+        let most_bytes = self.settings.checkpoint_after.bytes * UNSAVED_CHECKPOINTS_OF_A_LOAD;
+        if index.unsaved_bytes() > most_bytes / (1 + u64::from(is_short)) {
+            index.durable()
+        } else {
+            index.applied()
+        }
+    }
+
     /// Writes a checkpoint. It is never refused for lack of memory, since it frees more than it takes.
     pub(crate) async fn checkpoint(&self, index: &Arc<Index>) -> Result<()> {
         self.allow_formats(index);

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tideline_model::{Change, Document, NodeId, Write};
 use tideline_replication::Settings;
-use tideline_runtime::Purpose;
+use tideline_runtime::{DiskFault, Purpose};
+use tideline_state::Backlog;
 use tideline_transport::Service;
 use tokio::time::{Instant, sleep};
 
@@ -255,4 +256,20 @@ async fn occasional_large_writes_do_not_wait_for_a_replica_that_is_behind() {
         tokio::join!(write_to(&cluster, "cases", 100 << 10), sleep(Duration::from_secs(1)));
     }
     assert!(lag(&cluster) > 0 && delayed_writes(&cluster) == 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_waits_for_a_replica_that_applies_its_writes_but_is_behind_with_saving_them() {
+    let checkpoint_after = Backlog { writes: 2048, bytes: 1 << 20 };
+    let settings = Settings { small_write_bytes: 0, checkpoint_after, ..Settings::default() };
+    let cluster = Cluster::with(settings, 3).await;
+    write_to(&cluster, "cases", 0).await;
+    sleep(Duration::from_secs(30)).await;
+    cluster.node(LAGGARD).disk.set_fault(DiskFault::FailingSync);
+    for _ in 0..9 {
+        write_to(&cluster, "cases", 512 << 10).await;
+    }
+    load_steadily(&cluster, Duration::from_secs(3), lag).await;
+    until("it has applied all", || lag(&cluster) == 0).await;
+    assert_eq!(delayed_writes(&cluster), 1);
 }
