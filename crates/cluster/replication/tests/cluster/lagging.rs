@@ -266,8 +266,17 @@ async fn a_load_waits_for_a_replica_that_applies_its_writes_but_is_behind_with_s
     write_to(&cluster, "cases", 0).await;
     sleep(Duration::from_secs(30)).await;
     cluster.node(LAGGARD).disk.set_fault(DiskFault::FailingSync);
+    let spare = cluster.node(SPARE);
     for _ in 0..9 {
-        write_to(&cluster, "cases", 512 << 10).await;
+        // It has no words, and compresses only to half.
+        let text = (0..1 << 20).map(|_| char::from(b' ' + spare.env.random() as u8 % 16)).collect();
+        let document = Document { id: "d".into(), text, ..Document::default() };
+        spare
+            .replication
+            .writer
+            .write("cases", Write::new(vec![Change::Upsert(document)]), None)
+            .await
+            .unwrap();
     }
     load_steadily(&cluster, Duration::from_secs(3), lag).await;
     until("it has applied all", || lag(&cluster) == 0).await;
