@@ -25,6 +25,18 @@ A write needs a majority, so a load went at the pace of the second-fastest repli
 - **Applying was taken for keeping up.** A real node that ran for 45% of the time stayed within 16 writes, but its checkpoints have a low priority, and what it had not saved filled its memory.
   So a replica with three checkpoints' worth of unsaved writes, or half that on a short node, answers with its last saved write.
 
+## On separate machines
+
+A model loaded 108 shards on 27 machines for 70 s, beside 100 searches a second. Each figure is from one run, on different hosts, and came before replicas answered with their saved writes.
+
+| one machine at a quarter of its speed | before | after |
+|---|---|---|
+| Its lag, in writes | 1,145 and growing | 33 to 64 |
+| Its parts | 1.1 GiB and growing | 0.6 GiB |
+| Documents a second | 50,000 | 31,000 |
+
+**It also costs where no machine was slowed.** That load began at 60,000 a second, and one machine that happened to be slower held it to 30,000. Its parts still grew to 1.3 GiB, since it was behind with its checkpoints.
+
 ## At the target's size
 
 With 400 nodes that all coordinate a load, a healthy node is asked 270 times a second, which is no more than it gets parts. One that is waited for is asked five times a second by each.
