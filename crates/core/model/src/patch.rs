@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, DocId, Value};
@@ -191,7 +192,7 @@ impl Operation {
 struct AmendedList<'a> {
     words: Vec<&'a str>,
     /// For each keyword that the list holds, the first of its places that counts, and how many count.
-    held: BTreeMap<&'a str, (usize, usize)>,
+    held: HashMap<&'a str, (usize, usize)>,
     length: usize,
 }
 

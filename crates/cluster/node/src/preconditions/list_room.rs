@@ -94,8 +94,9 @@ fn require_room(id: &DocId, mut attributes: BTreeMap<String, Value>, edit: &Edit
     edit.apply(&mut attributes);
     for (name, added) in additions_of(edit) {
         let Some(Value::Keywords(list)) = attributes.get(name) else { continue };
-        let held = BTreeSet::from_iter(list);
-        if !added.iter().all(|it| held.contains(it)) {
+        let mut missing = BTreeSet::from_iter(added);
+        list.iter().for_each(|it| _ = missing.remove(it));
+        if !missing.is_empty() {
             let (id, most) = (id.as_str(), Value::MAX_KEYWORDS);
             return Err(Error::invalid(format!(
                 "{name:?} of {id:?} would have over {most} keywords, so nothing was written"
