@@ -90,6 +90,13 @@ def test_python_reads_the_last_answer_of_a_connection_that_a_proxy_ends() -> Non
             raise AssertionError("the answer was lost") from error
 
 
+def test_python_gets_searches_and_writes_through_a_proxy_that_ends_every_connection() -> None:
+    with behind_nginx("http2", "keepalive_requests 1;") as url:
+        cases = tideline.Client(url, http2=True, retry_for_s=10).create_collection("c")
+        cases.write([{"id": "a"}])
+        assert [hit.id for hit in cases.search().hits] == ["a"]
+
+
 def test_an_asynchronous_client_has_over_100_calls_under_way(
     cluster: Cluster, empty: tideline.Collection, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -34,6 +34,7 @@ class Http2Client:
         self._http = self._new_client()
         self._sharers: Counter[httpx.AsyncClient] = Counter()
         self._free: list[httpx.AsyncClient] = []
+        self._caller = threading.local()
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="tideline-http2", daemon=True)
         self._thread.start()
@@ -51,10 +52,15 @@ class Http2Client:
         if self._loop.is_closed():
             raise RuntimeError("the client has been closed")
         request = self._http.build_request(method, url, headers=headers, content=content, timeout=timeout)
-        if extensions.get(ONE_TRY):
+        # A proxy that has ended one shared connection before its answer may end the next one too.
+        if vars(self._caller).pop("was_cut_off", False) or extensions.get(ONE_TRY):
             return self._run(self._send_on_new_connection(request))
         is_large = len(content or b"") > LARGEST_SHARING_BODY
-        return self._run(self._send_alone(request) if is_large else self._send_shared(request))
+        try:
+            return self._run(self._send_alone(request) if is_large else self._send_shared(request))
+        except httpx.RemoteProtocolError:
+            self._caller.was_cut_off = True
+            raise
 
     async def _send_shared(self, request: httpx.Request) -> httpx.Response:
         """After a timeout the connection may be dead, so it is left to the requests that are on it."""
