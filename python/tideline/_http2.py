@@ -58,7 +58,7 @@ class Http2Client:
         is_large = len(content or b"") > LARGEST_SHARING_BODY
         try:
             return self._run(self._send_alone(request) if is_large else self._send_shared(request))
-        except httpx.RemoteProtocolError:
+        except httpx.ProtocolError:
             self._caller.was_cut_off = True
             raise
 
