@@ -18,3 +18,9 @@ pub(crate) fn note_busy_cluster() {
 pub(crate) fn is_cluster_busy() -> bool {
     (STARTED.elapsed().as_millis() as u64) < BUSY_UNTIL_MS.load(Relaxed)
 }
+
+/// As if searches kept queueing for good.
+#[cfg(test)]
+pub(crate) fn stay_busy() {
+    BUSY_UNTIL_MS.store(u64::MAX, Relaxed);
+}

@@ -74,3 +74,31 @@ fn a_split_pauses_for_its_reads_and_its_bytes_while_requests_wait_unless_it_is_h
         assert!(if is_hurried { node.paused_time().is_zero() } else { began.elapsed() >= 10 * STEP });
     }
 }
+
+#[test]
+fn a_busy_cluster_pauses_only_a_split_and_that_still_ends() {
+    crate::busy_cluster::stay_busy();
+    let pause_of = |chore| {
+        let (node, began) = (Arc::<SpareTime>::default(), Instant::now());
+        node.clone().run(chore, || {
+            std::thread::sleep(PAY_EVERY);
+            note_sent_bytes(*CORES as usize * (4 << 20));
+            crate::give_way();
+        });
+        assert_eq!(current_chore(), None);
+        (began.elapsed(), node.paused_time())
+    };
+    assert!(pause_of(Chore::Split).0 >= 10 * STEP);
+    assert_eq!(pause_of(Chore::Merge).1, Duration::ZERO);
+}
+
+#[test]
+fn a_split_pays_for_its_cpu_time_while_the_cluster_is_busy() {
+    crate::busy_cluster::stay_busy();
+    let (node, began) = (Arc::<SpareTime>::default(), Instant::now());
+    node.clone().run(Chore::Split, || {
+        let until = thread_cpu() + STEP * *CORES;
+        while thread_cpu() < until {}
+    });
+    assert!(node.paid_at.lock()[Chore::Split as usize] >= Some(began + 10 * STEP));
+}
