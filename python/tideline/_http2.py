@@ -49,6 +49,9 @@ class Http2Client:
         timeout: httpx.Timeout,
         extensions: Mapping[str, Any],
     ) -> httpx.Response:
+        # It is installed only with the extra `http2`.
+        import h2.exceptions
+
         if self._loop.is_closed():
             raise RuntimeError("the client has been closed")
         request = self._http.build_request(method, url, headers=headers, content=content, timeout=timeout)
@@ -58,9 +61,10 @@ class Http2Client:
         is_large = len(content or b"") > LARGEST_SHARING_BODY
         try:
             return self._run(self._send_alone(request) if is_large else self._send_shared(request))
-        except httpx.ProtocolError:
+        # httpx lets this library's error through if another request has read the connection's end.
+        except (httpx.ProtocolError, h2.exceptions.ProtocolError) as fault:
             self._caller.was_cut_off = True
-            raise
+            raise httpx.RemoteProtocolError(str(fault), request=request) from fault
 
     async def _send_shared(self, request: httpx.Request) -> httpx.Response:
         """After a timeout the connection may be dead, so it is left to the requests that are on it."""
