@@ -11,4 +11,7 @@ The slower the writes, the more such parts there were.
 
 **Test.** `a_collection_passes_over_a_queue_once_for_all_the_parts_that_are_under_way`.
 
-**Cost.** None. A pass still grows with the queue: 60 replicas with 12,288 writes each make 1.5 million look-ups a second.
+**Not confirmed.** With a plain look-up for each write of the queue, a third run went from 57 ms to 2.6 s, under a load of up to 190 on 32 cores, and look-ups led its profile.
+A table of first bytes now comes before them. That has not been run on real nodes, and there may be other causes.
+
+**Cost.** A pass still grows with the queue: 60 replicas with 12,288 writes each make 1.5 million look-ups a second.

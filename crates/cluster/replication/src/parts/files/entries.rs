@@ -124,10 +124,15 @@ impl Entries {
             sought.entry(self.by_name[&name].shard).or_default().insert(name);
         }
         for (shard, mut names) in sought {
+            // Nearly all writes are ruled out by this, which is far cheaper than a look into the set.
+            let mut is_first_byte = [false; 256];
+            names.iter().for_each(|name| is_first_byte[usize::from(name.0[0])] = true);
             for write in cluster_state.shard(shard).into_iter().flat_map(|it| it.pending.iter().rev()) {
                 #[cfg(test)]
                 self.reviews.update(|count| count + 1);
-                commits.extend(names.take(&write.part).map(|name| (name, write.link.number)));
+                if is_first_byte[usize::from(write.part.0[0])] && names.remove(&write.part) {
+                    commits.insert(write.part, write.link.number);
+                }
                 if names.is_empty() {
                     break;
                 }
