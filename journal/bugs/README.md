@@ -373,6 +373,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A row was taken for a header](import-and-export/bug-row-taken-for-a-header.md)
 - [Importing a salvage moved a date](import-and-export/bug-salvage-import-moves-a-date.md)
 - [A sample took in a document that the reviewer never saw](import-and-export/bug-sample-takes-in-an-unseen-document.md)
+- [The passages that are repeated for tracked changes have seams](import-and-export/bug-seams-of-readings.md)
 - [`search_all` blamed the wrong search](import-and-export/bug-search-all-blames-another-search.md)
 - [Senders and redirections were in no document](import-and-export/bug-sender-and-resent-vanish.md)
 - [A message was split inside its attachment](import-and-export/bug-split-inside-an-attachment.md)
@@ -380,6 +381,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [Tables in a folder were skipped without a word](import-and-export/bug-table-skipped-unnamed.md)
 - [A term list lost its area codes](import-and-export/bug-term-loses-its-area-code.md)
 - [With a model, `upload` refused the third record of an id](import-and-export/bug-third-record-of-an-id-is-refused.md)
+- [After a purge, an upload of numbered families sends nothing until its input ends](import-and-export/bug-upload-holds-numbered-families.md)
 - [A zone in a column's name was overlooked](import-and-export/bug-zone-in-a-column-name.md)
 - [An export without texts overwrote them with an attribute](import-and-export/bug-attribute-overwrites-texts.md)
 - [Some authors were not reduced to their addresses](import-and-export/bug-author-keeps-a-name.md)
