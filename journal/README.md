@@ -282,6 +282,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Quicker checks, and a smaller program](quicker-checks.md): stages side by side, and a profile that lost speed.
 - [A quick CI](a-quick-ci.md): all stages side by side, and the timed tests on cores of their own.
 - [Checks of the first cures for 0.10.0](checks-of-the-first-cures-for-0-10.md): what testers found and left, and tests that became weaker.
+- [Checks of the speed work, and of the cures that followed](checks-of-the-cures-for-limits.md): what held, what the cures bred, and which checks are still short.
 
 ## Measuring
 

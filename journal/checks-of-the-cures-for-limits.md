@@ -1,0 +1,48 @@
+# Checks of the speed work, and of the cures that followed
+
+Four models tested `f98c6ccd` and found 37 bugs, but no wrong hit of a search by words or by a given vector, and no lost write. Three more read the cures, and found 18 further bugs within half an hour, most of them made by those cures.
+The cures for imports and for archives bred the most, as they did [the first time](checks-of-the-first-cures-for-0-10.md). [The README](../README.md#known-issues) has what is open.
+
+## What held on `f98c6ccd`
+
+| part | |
+|---|---|
+| The search path | About 216,000 answers equalled a brute force, with copies, ties, wide slices, evicted caches, and 6 to 34 nodes under faults. 49,000 came from clusters that were mixed with 0.9.0. AMX and confined keys were not tried. |
+| The recorded check | 21 runs, with 254,022 requests and 1,052 faults, four second sites and seven upgrades with confined writers. Each of 79 planted lies was caught on some record. The checker was taught five refusals of this release. |
+| Clients | 2,121 exports of 303 random histories were held against 0.9.0. An import with three kills and 45 purges lost and doubled nothing. |
+| The operator's tools | Five upgrades under load with a second site, 17 salvages, and 25 of 30 random stories. The other five ended in loud refusals. |
+| The simulation | 6,000 new seeds from 710,000,000 on. The other 14,000 that we meant to run gave way to the builds. |
+
+## The scripts of earlier bugs
+
+282 of 297 held on `f98c6ccd`. Those for peak traffic and the console's steps of 0.9.0 were not in this run.
+
+- One showed its bug: a matter closed, and could not be opened for want of memory. That has been cured since.
+- Two need [their changed staging](checks-of-the-first-cures-for-0-10.md#outside-scripts-whose-staging-changed), and two meet an intended refusal: a drop before the backup of a purge, and a load over an emptied text.
+- `amended_lists_stall_restart` no longer ends in time, since [each patch now reads a full list](bugs/log-and-replicas/bug-patch-adds-to-a-full-list.md).
+- `two_old_disks --empty` once waited 120 s for a node to be ready. Its log was lost, and 24 more runs passed.
+- Seven had stopped staging their cases in 0.9.0, one of them in two forms. These tests stand for them:
+
+| script | test |
+|---|---|
+| `lone_voter_wipes_the_replicas` | `a_replaced_lone_seed_founds_no_second_cluster`, `a_former_lone_voter_that_goes_back_whole_waits_for_the_nodes_of_its_configuration` |
+| `lost_snapshot_answers_after_second_restore` | `test_a_lost_snapshot_stays_lost_through_further_restores_on_any_cluster` |
+| `bad_sector_crash_loop` | `test_a_node_with_a_bad_sector_rejoins_at_its_first_start` |
+| `slow_s3_download_is_not_repeated` | `a_download_that_breaks_off_goes_on_from_there`, with the library's retries off in place of a wait of two minutes |
+| `resent_load_of_a_filtered_key_undoes_a_purge` | `test_a_confined_keys_resend_asks_for_no_record_that_has_been_purged_and_redacted` |
+| `resent_load_calls_a_live_document_purged` | The resend of every list in `tests/test_resends.py` |
+| `rewritten_unmarked_document_stays_withheld` | `test_a_document_that_was_deleted_with_a_mark_and_written_again_is_disclosed`. Such a document now needs `--released`, like any that ended with a mark. |
+
+## Checks that are still short
+
+- The model check with two faults and a third shard was stopped unfinished after 114 minutes of CPU in an optimised build. It needs a smaller scope.
+- `busy_voters_replace_a_slow_leader_at_their_first_try` took at most 428 ms of its 500 on 212 seeds with three voters. Five voters were not tried, and the one stall of a voter's log is still unexplained.
+- Second readers found three tests of loads narrower since `override` is needed for an earlier text: the resend from 0.8.0, the random loads of `test_import_keeps_tags.py`, and an upload in `test_sign_on.py`.
+
+## Leads
+
+- A request that began at cluster version 7 may outlast a revocation at version 8.
+- One address's waiting connections closed another's idle ones, although places were free.
+- A document with a vector and no text keeps searches by meaning refused after a change of model, and the refusal names no id.
+- A whole restore can fail for an old drop that an earlier cluster signed.
+- A node of a mixed cluster once exited after a restart, and its log was lost.
