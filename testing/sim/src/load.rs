@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_corpus::{Corpus, Kind, Mix, SeededRng, Shape};
-use tideline_model::{Answer, ErrorCode, NodeId, RankKey, Result, Search, Snapshot};
-use tideline_node::{Node, Settings};
+use tideline_model::{Answer, Change, ErrorCode, NodeId, RankKey, Result, Search, Snapshot, Write};
+use tideline_node::{Node, Settings, WriteTarget};
 use tideline_reference::History;
 use tideline_runtime::SimulatedCache;
 use tideline_scan::Engine;
-use tideline_scheduler::{Account, RequestContext, Scheduler};
+use tideline_scheduler::{Account, Demand, RequestContext, Scheduler};
 use tideline_search::{BatchedSearch, Options};
 use tideline_state::CollectionSpec;
 use tokio::sync::oneshot;
@@ -48,6 +48,8 @@ pub enum Pace {
     InFlight(usize),
     /// So many batches are in flight, each of so many searches. A batch counts as one request in the [`Outcomes`].
     Batches(usize, usize),
+    /// So many small writes a second, in the place of searches. Each has a condition that a shard must look up.
+    Writes(f64),
 }
 
 /// What became of the searches of one group of senders.
@@ -75,6 +77,7 @@ pub struct BusyCluster {
     cluster: Cluster,
     rng: SeededRng,
     stalled_until_ms: u64,
+    loaded_at: Snapshot,
     slowdowns: Vec<(u64, NodeId, u32)>,
     /// The light searches and the heavy ones, each with its right answer.
     searches: [Vec<(Search, Arc<Vec<RankKey>>)>; 2],
@@ -127,6 +130,7 @@ impl BusyCluster {
             cluster,
             rng: SeededRng::new(&[seed, 1]),
             stalled_until_ms: 0,
+            loaded_at: Snapshot::default(),
             slowdowns: Vec::new(),
             searches: Default::default(),
         };
@@ -139,6 +143,7 @@ impl BusyCluster {
         };
         let corpus = Corpus::new(settings);
         let snapshot = busy.load(&corpus, shards);
+        busy.loaded_at = snapshot;
         let mut history = History::default();
         history.apply(
             snapshot,
@@ -188,7 +193,7 @@ impl BusyCluster {
             for (group, senders) in groups.iter().enumerate().filter(|_| is_sending) {
                 let is_burst = (self.cluster.now_ms - began_ms) / 1000 % 5 == 2;
                 let count = match senders.pace {
-                    Pace::PerSecond(rate) => self.arrivals(rate),
+                    Pace::PerSecond(rate) | Pace::Writes(rate) => self.arrivals(rate),
                     Pace::InBursts(rate) => self.arrivals(rate * if is_burst { 1.5 } else { 0.875 }),
                     Pace::InFlight(count) | Pace::Batches(count, _) => {
                         count - pending.iter().filter(|it| it.group == group).count()
@@ -264,8 +269,14 @@ impl BusyCluster {
             !self.cluster.machines[id].paused && self.slowdowns.iter().all(|it| (it.1, it.2) != (*id, 0))
         });
         let (node, pace) = (*self.rng.pick(&nodes), senders.pace);
+        let absent = matches!(pace, Pace::Writes(_)).then(|| self.rng.below(1 << 60));
+        let since = self.loaded_at;
         let answer = self.spawn(node, async move |node| {
-            RequestContext::new(account).scope(ask(&node, search, pace)).await
+            let context = RequestContext::new(account);
+            match absent {
+                Some(number) => context.scope(delete_absent(&node, number, since)).await.map(|_| Vec::new()),
+                None => context.scope(ask(&node, search, pace)).await,
+            }
         });
         Pending { group, sent_ms: self.cluster.now_ms, expected, answer }
     }
@@ -303,6 +314,13 @@ async fn ask(node: &Node, search: Search, pace: Pace) -> Result<Vec<Vec<RankKey>
     };
     node.searcher.search_all(COLLECTION, None, copies, options, take).await?;
     Ok(answers)
+}
+
+/// A small write that changes no answer, admitted as the server would.
+async fn delete_absent(node: &Node, number: u64, since: Snapshot) -> Result<Snapshot> {
+    let _permit = node.searcher.admission.admit(Demand::Write { bytes: 100 }).await?;
+    let write = Write::new(vec![Change::Delete(format!("absent-{number}").as_str().into())]);
+    Box::pin(node.write_if_unchanged(WriteTarget::new(COLLECTION), write, Some(since))).await
 }
 
 impl Pending {

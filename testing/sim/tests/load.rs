@@ -80,6 +80,30 @@ fn an_overload_is_served_at_capacity_refused_promptly_and_leaves_no_trace() {
     });
 }
 
+/// Among so many searching users, a handful of writes a second is more than one user's share.
+#[test]
+fn one_users_small_writes_are_served_in_an_overload_of_searches() {
+    on_some_seeds(|cluster, capacity| {
+        let crowd = Senders { users: (1, 6000), ..lawyers(1.5 * capacity) };
+        let writer = Senders { users: (0, 0), pace: Pace::Writes(30.0), ..LAWYERS };
+        let outcomes = cluster.run(10, &[crowd, writer]);
+        let (p99, refused) =
+            (percentile(&outcomes[1].served_after_ms, 99), outcomes[1].refused_after_ms.len());
+        let served = outcomes[0].in_time() as f64 / 10.0 / capacity;
+        println!("writes: p99 {p99} ms, {refused} refused; searches: {served:.2} of {capacity} served");
+        assert!(outcomes[1].missed() == 0 && served > 0.7);
+    });
+}
+
+#[test]
+fn a_flood_of_small_writes_makes_no_other_users_search_miss() {
+    on_some_seeds(|cluster, capacity| {
+        let flood = Senders { users: (0, 0), pace: Pace::Writes(2.0 * capacity), ..LAWYERS };
+        let outcomes = cluster.run(3, &[lawyers(capacity * LIGHT_LOAD), flood]);
+        assert_undisturbed(&outcomes[0]);
+    });
+}
+
 #[test]
 fn a_burst_on_an_idle_cluster_is_not_refused() {
     on_some_seeds(|cluster, capacity| {

@@ -72,13 +72,15 @@ pub(crate) fn is_refusal<T>(answer: &Result<T>) -> bool {
 pub(crate) fn client_of(context: &RequestContext) -> Requester {
     let Account { key, user, weight } = context.account;
     let time_left_us = context.time_left().map_or(0, |left| microseconds(left).max(1));
-    Requester { key, user, weight, age_us: microseconds(context.arrived.elapsed()), time_left_us }
+    let age_us = microseconds(context.arrived.elapsed());
+    Requester { key, user, weight, age_us, time_left_us, is_small_write: context.is_small_write() }
 }
 
 /// The context of an attempt, on the node that works on it.
 pub(crate) fn context_for(client: Requester) -> Arc<RequestContext> {
-    let Requester { key, user, weight, age_us, time_left_us } = client;
+    let Requester { key, user, weight, age_us, time_left_us, is_small_write } = client;
     let context = RequestContext::aged(Account { key, user, weight }, Duration::from_micros(age_us));
+    context.set_is_small_write(is_small_write);
     if time_left_us > 0 {
         context.set_timeout(Duration::from_micros(time_left_us));
     }

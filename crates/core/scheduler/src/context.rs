@@ -57,6 +57,7 @@ pub struct RequestContext {
     /// Set once the request has been admitted as a write. The searches that it makes on the way, such as
     /// the one for a patch by filter, are then never shed.
     pub(crate) is_write: AtomicBool,
+    is_small_write: AtomicBool,
     pub(crate) is_expected_long: AtomicBool,
     nanoseconds: [AtomicU64; Phase::ALL.len()],
     /// The request's CPU time on this node, and the part of that which the scheduler has yet to charge.
@@ -81,6 +82,7 @@ impl RequestContext {
             memory: Arc::default(),
             deadline: Mutex::default(),
             is_write: AtomicBool::new(false),
+            is_small_write: AtomicBool::new(false),
             is_expected_long: AtomicBool::new(false),
             local_cpu_ns: AtomicU64::new(0),
             nanoseconds: Default::default(),
@@ -117,6 +119,15 @@ impl RequestContext {
     /// For work on behalf of a request that another node has admitted as a write.
     pub fn set_is_write(&self, is_write: bool) {
         self.is_write.store(is_write, Relaxed);
+    }
+
+    /// Whether its work may use the [reserve](crate::WorkQueue) of the small writes.
+    pub fn is_small_write(&self) -> bool {
+        self.is_small_write.load(Relaxed)
+    }
+
+    pub fn set_is_small_write(&self, is_small_write: bool) {
+        self.is_small_write.store(is_small_write, Relaxed);
     }
 
     /// Sets the deadline. A request that makes several searches sets it anew for each.

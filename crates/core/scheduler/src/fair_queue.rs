@@ -99,7 +99,8 @@ impl<T> FairQueue<T> {
         self.keys.is_next_greedy() || self.keys.next().is_some_and(Level::is_next_greedy)
     }
 
-    pub fn pop(&mut self) -> Option<T> {
+    #[cfg(test)]
+    fn pop(&mut self) -> Option<T> {
         let (account, place) = self.peek()?;
         self.remove(account, place)
     }

@@ -20,10 +20,11 @@ mod request_memory;
 mod scheduler;
 mod spare_time;
 mod turn;
+mod work_queue;
 
 pub use admission::{Admission, Demand, FadingMean, Permit};
 pub use context::{Account, RequestContext, charged, inherit, timed};
-pub use fair_queue::{FairQueue, Length};
+pub use fair_queue::Length;
 pub use heaps::{ask_to_release_heaps, release_heap, release_heap_if_asked, release_heaps_with};
 pub use lane::Lane;
 pub use phase::Phase;
@@ -33,3 +34,4 @@ pub use request_memory::RequestMemory;
 pub use scheduler::{Scheduler, hand_over_core};
 pub use spare_time::{Chore, Hurry, SpareTime, current_chore, note_sent_bytes};
 pub use turn::Turn;
+pub use work_queue::{Claim, WorkQueue};

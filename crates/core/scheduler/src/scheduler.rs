@@ -1,4 +1,4 @@
-//! A node's threads for CPU work. They take turns from a [`FairQueue`], and charge each turn to it.
+//! A node's threads for CPU work. They take turns from a [`WorkQueue`], and charge each turn to it.
 
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -11,12 +11,12 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::cores::{CoreShare, IdleShare};
-use crate::fair_queue::{FairQueue, Length, MAX_LEAD};
+use crate::fair_queue::{Length, MAX_LEAD};
 use crate::heaps::{is_asked_to_release_heap, release_heap};
 use crate::lane::{BATCH_DELAY, Lane};
 use crate::priority::{ARE_TURNS_WAITING, lower_thread_priority};
 use crate::turn::{EndedTurn, Turn, Work};
-use crate::{Phase, RequestContext, charged};
+use crate::{Claim, Phase, RequestContext, WorkQueue, charged};
 
 /// If turns wait and no thread of the short lane has begun one for this long, a standby thread runs them.
 /// A turn that should be short can take longer, as when it sorts 10,000 hits.
@@ -62,7 +62,7 @@ struct Pool {
 
 #[derive(Default)]
 struct State {
-    queue: FairQueue<Task>,
+    queue: WorkQueue<Task>,
     /// Counts the turns that threads other than the standby thread have begun.
     turns_begun: u64,
     /// The threads that run turns or wait for one. For the rest of its turn, a thread that has come back from
@@ -230,22 +230,19 @@ impl State {
     fn push(&mut self, context: Arc<RequestContext>, lane: Lane, work: Work) {
         let delay = if lane == Lane::Batch { BATCH_DELAY } else { Duration::ZERO };
         let since = context.arrived + delay;
-        self.queue.push(
-            context.account,
-            length_of(&context),
-            since,
-            Task { context, lane, queued_at: Instant::now(), work },
-        );
+        let task = Task { context: context.clone(), lane, queued_at: Instant::now(), work };
+        self.queue.push(&context, length_of(&context), since, task);
     }
 
     fn charge(&mut self, context: &RequestContext) {
-        self.queue.charge(context.account, length_of(context), context.take_uncharged());
+        let cost = context.take_uncharged();
+        self.queue.charge(context.account, length_of(context), Claim::Share, cost, cost);
     }
 
-    fn settle(&mut self, EndedTurn { context, cpu, elapsed, next }: EndedTurn) {
+    fn settle(&mut self, EndedTurn { context, cpu, elapsed, next }: EndedTurn, claim: Claim) {
         self.idle_share.note_turn(elapsed);
         self.core_share.note_turn(cpu, elapsed, self.active_threads.max(1));
-        self.queue.charge_turn(context.account, length_of(&context), context.take_uncharged(), cpu);
+        self.queue.charge(context.account, length_of(&context), claim, context.take_uncharged(), cpu);
         if let Some((lane, work)) = next {
             self.push(context, lane, work);
         }
@@ -254,7 +251,7 @@ impl State {
 
 impl Task {
     /// Releases the lock while the turn runs.
-    fn run(self, state: &mut MutexGuard<'_, State>) {
+    fn run(self, claim: Claim, state: &mut MutexGuard<'_, State>) {
         let Self { context, lane, work, .. } = self;
         if lane != Lane::Long {
             ARE_TURNS_WAITING.store(!state.queue.is_empty(), Relaxed);
@@ -265,7 +262,7 @@ impl Task {
             _ = catch_unwind(AssertUnwindSafe(|| context.sync_scope(|| work(&mut turn))));
             turn.end()
         });
-        state.settle(ended);
+        state.settle(ended, claim);
     }
 }
 
@@ -290,13 +287,19 @@ impl Pool {
         })
     }
 
-    fn next_task(&self, state: &mut State) -> Option<Task> {
-        let task = state.queue.pop();
-        let waited = task.as_ref().map_or(Duration::ZERO, |task| task.queued_at.elapsed());
-        let was_postponed = task.as_ref().is_some_and(|task| task.lane == Lane::Batch);
-        let is_backlogged = waited > MAX_LEAD + if was_postponed { BATCH_DELAY } else { Duration::ZERO };
-        self.is_backlogged.store(is_backlogged, Relaxed);
-        task.inspect(|task| task.context.add(Phase::Queue, waited))
+    fn next_task(&self, state: &mut State) -> Option<(Task, Claim)> {
+        let Some((task, claim)) = state.queue.pop() else {
+            self.is_backlogged.store(false, Relaxed);
+            return None;
+        };
+        let waited = task.queued_at.elapsed();
+        // A turn that has passed the others says nothing about their wait.
+        if claim == Claim::Share {
+            let delay = if task.lane == Lane::Batch { BATCH_DELAY } else { Duration::ZERO };
+            self.is_backlogged.store(waited > MAX_LEAD + delay, Relaxed);
+        }
+        task.context.add(Phase::Queue, waited);
+        Some((task, claim))
     }
 
     /// Returns whether the system allowed another thread.
@@ -347,9 +350,9 @@ impl Pool {
                 if !self.wait_as_spare(&mut state) {
                     return;
                 }
-            } else if let Some(task) = self.next_task(&mut state) {
+            } else if let Some((task, claim)) = self.next_task(&mut state) {
                 state.turns_begun += 1;
-                task.run(&mut state);
+                task.run(claim, &mut state);
             } else if state.is_closed {
                 return;
             } else if is_asked_to_release_heap() {
@@ -373,9 +376,9 @@ impl Pool {
             MutexGuard::unlocked(&mut state, || std::thread::sleep(STANDBY_DELAY));
             while state.turns_begun == turns_begun
                 && self.idle_threads.load(Relaxed) == 0
-                && let Some(task) = self.next_task(&mut state)
+                && let Some((task, claim)) = self.next_task(&mut state)
             {
-                task.run(&mut state);
+                task.run(claim, &mut state);
             }
             // The last turn may have queued its continuation, which wakes no thread by itself.
             if !state.queue.is_empty() {
@@ -390,7 +393,9 @@ impl Pool {
         const TICK: Duration = Duration::from_millis(1);
         let mut unspent = Duration::ZERO;
         for turns in 0.. {
-            let Some(Task { context, work, .. }) = self.next_task(&mut self.state.lock()) else { break };
+            let Some((Task { context, work, .. }, claim)) = self.next_task(&mut self.state.lock()) else {
+                break;
+            };
             let length = turn_cost * (1 + self.state.lock().simulated_loss);
             let mut turn = Turn::simulated(context.clone(), length, turn_cost);
             context.sync_scope(|| work(&mut turn));
@@ -400,7 +405,7 @@ impl Pool {
             } else {
                 tokio::task::yield_now().await;
             }
-            self.state.lock().settle(turn.end());
+            self.state.lock().settle(turn.end(), claim);
         }
         self.idle_threads.fetch_add(1, Relaxed);
     }

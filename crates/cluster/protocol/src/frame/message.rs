@@ -111,6 +111,9 @@ pub struct Requester {
     pub age_us: u64,
     /// The time until the request's deadline, or 0 if it has none.
     pub time_left_us: u64,
+    /// The request has been admitted as a small write.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_small_write: bool,
 }
 
 /// What each shard of a request is to do.

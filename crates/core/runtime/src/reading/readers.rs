@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tideline_scheduler::{FairQueue, Length, RequestContext};
+use tideline_scheduler::{Length, RequestContext, WorkQueue};
 
 use super::ring::{READS_PER_PIECE, Read, Ring};
 use super::{DiskReads, RealFile};
@@ -42,7 +42,7 @@ pub struct Request {
 
 #[derive(Default)]
 struct State {
-    queue: FairQueue<Piece>,
+    queue: WorkQueue<Piece>,
     reads_in_flight: usize,
     threads: usize,
 }
@@ -78,7 +78,7 @@ fn enqueue(
         }
         let (reply, receiver) = oneshot::channel();
         let piece = Piece { context: context.clone(), length, requests, reply };
-        STATE.lock().queue.push(context.account, length, context.arrived, piece);
+        STATE.lock().queue.push(context, length, context.arrived, piece);
         replies.push(receiver);
     }
     if !replies.is_empty() {
@@ -132,12 +132,13 @@ fn run_thread() {
 
 fn work(state: &mut MutexGuard<'_, State>, ring: &mut Option<Ring>) {
     while state.has_work() {
-        let Piece { context, length, requests, reply } = state.queue.pop().expect("there is work");
+        let (Piece { context, length, requests, reply }, claim) = state.queue.pop().expect("there is work");
         if reply.is_canceled() {
             continue;
         }
         let weight = weight(&requests);
-        state.queue.charge(context.account, length, READ_TIME * weight as u32);
+        let cost = READ_TIME * weight as u32;
+        state.queue.charge(context.account, length, claim, cost, cost);
         state.reads_in_flight += weight;
         call_a_thread(state);
         MutexGuard::unlocked(state, || {

@@ -130,6 +130,7 @@ impl Admission {
             timed(Phase::Admission, wait).await?;
             permit.waits_at = None;
         }
+        context.set_is_small_write(request.is_small_write());
         Ok(permit)
     }
 
