@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tideline_corpus::{Corpus, Kind, Mix, SeededRng, Shape};
-use tideline_model::{Answer, Change, ErrorCode, NodeId, RankKey, Result, Search, Snapshot, Write};
+use tideline_model::{
+    AccessFilter, Answer, Change, ErrorCode, Filter, NodeId, RankKey, Result, Search, Snapshot, Write,
+};
 use tideline_node::{Node, Settings, WriteTarget};
 use tideline_reference::History;
 use tideline_runtime::SimulatedCache;
@@ -25,6 +27,8 @@ const DOCUMENTS: u64 = 1200;
 /// How many light searches there are, and how many heavy ones. They are sent over and over, so that the
 /// reference has to answer only these.
 const DISTINCT_SEARCHES: u64 = 50;
+/// They are enough to meet most shards.
+const DELETES_IN_A_WRITE: u32 = 8;
 const GOAL_MS: u64 = 1000;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -48,7 +52,7 @@ pub enum Pace {
     InFlight(usize),
     /// So many batches are in flight, each of so many searches. A batch counts as one request in the [`Outcomes`].
     Batches(usize, usize),
-    /// So many small writes a second, in the place of searches. Each has a condition that a shard must look up.
+    /// So many small writes a second, in the place of searches. Shards check each against an access filter.
     Writes(f64),
 }
 
@@ -77,7 +81,6 @@ pub struct BusyCluster {
     cluster: Cluster,
     rng: SeededRng,
     stalled_until_ms: u64,
-    loaded_at: Snapshot,
     slowdowns: Vec<(u64, NodeId, u32)>,
     /// The light searches and the heavy ones, each with its right answer.
     searches: [Vec<(Search, Arc<Vec<RankKey>>)>; 2],
@@ -130,7 +133,6 @@ impl BusyCluster {
             cluster,
             rng: SeededRng::new(&[seed, 1]),
             stalled_until_ms: 0,
-            loaded_at: Snapshot::default(),
             slowdowns: Vec::new(),
             searches: Default::default(),
         };
@@ -143,7 +145,6 @@ impl BusyCluster {
         };
         let corpus = Corpus::new(settings);
         let snapshot = busy.load(&corpus, shards);
-        busy.loaded_at = snapshot;
         let mut history = History::default();
         history.apply(
             snapshot,
@@ -270,11 +271,10 @@ impl BusyCluster {
         });
         let (node, pace) = (*self.rng.pick(&nodes), senders.pace);
         let absent = matches!(pace, Pace::Writes(_)).then(|| self.rng.below(1 << 60));
-        let since = self.loaded_at;
         let answer = self.spawn(node, async move |node| {
             let context = RequestContext::new(account);
             match absent {
-                Some(number) => context.scope(delete_absent(&node, number, since)).await.map(|_| Vec::new()),
+                Some(number) => context.scope(delete_absent(&node, number)).await.map(|_| Vec::new()),
                 None => context.scope(ask(&node, search, pace)).await,
             }
         });
@@ -317,10 +317,13 @@ async fn ask(node: &Node, search: Search, pace: Pace) -> Result<Vec<Vec<RankKey>
 }
 
 /// A small write that changes no answer, admitted as the server would.
-async fn delete_absent(node: &Node, number: u64, since: Snapshot) -> Result<Snapshot> {
+async fn delete_absent(node: &Node, number: u64) -> Result<Snapshot> {
     let _permit = node.searcher.admission.admit(Demand::Write { bytes: 100 }).await?;
-    let write = Write::new(vec![Change::Delete(format!("absent-{number}").as_str().into())]);
-    Box::pin(node.write_if_unchanged(WriteTarget::new(COLLECTION), write, Some(since))).await
+    let delete = |part| Change::Delete(format!("absent-{number}-{part}").as_str().into());
+    let write = Write::new((0..DELETES_IN_A_WRITE).map(delete).collect());
+    let everything = AccessFilter::new(Filter::And(Vec::new()))?;
+    let target = WriteTarget { access_filter: Some(&everything), ..WriteTarget::new(COLLECTION) };
+    Box::pin(node.write(target, write)).await
 }
 
 impl Pending {

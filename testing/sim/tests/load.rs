@@ -84,14 +84,14 @@ fn an_overload_is_served_at_capacity_refused_promptly_and_leaves_no_trace() {
 #[test]
 fn one_users_small_writes_are_served_in_an_overload_of_searches() {
     on_some_seeds(|cluster, capacity| {
-        let crowd = Senders { users: (1, 6000), ..lawyers(1.5 * capacity) };
+        let crowd = Senders { users: (1, 6000), ..lawyers(1.1 * capacity) };
         let writer = Senders { users: (0, 0), pace: Pace::Writes(30.0), ..LAWYERS };
         let outcomes = cluster.run(10, &[crowd, writer]);
         let (p99, refused) =
             (percentile(&outcomes[1].served_after_ms, 99), outcomes[1].refused_after_ms.len());
         let served = outcomes[0].in_time() as f64 / 10.0 / capacity;
         println!("writes: p99 {p99} ms, {refused} refused; searches: {served:.2} of {capacity} served");
-        assert!(outcomes[1].missed() == 0 && served > 0.7);
+        assert!(outcomes[1].missed() == 0 && served > 0.85);
     });
 }
 
