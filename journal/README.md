@@ -126,6 +126,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [Admission at the coordinator](admission-at-the-coordinator.md): a few nodes that see many searches, in place of many that see few.
 - [Late answers in a slight overload](slight-overloads.md): why shedding swung, and four rules that refuse too much.
 - [One user's flood](floods.md): a limit of its own, and one bound for all batches.
+- [A reserve for small writes](reserve-for-small-writes.md): an eighth of the turns, whatever their user's share.
 - [Refusals on idle cores](refusals-on-idle-cores.md): a wait that no limit shortens, and why only the wait for turns counts as one.
 - [The door](the-door.md): why an overload made every search late, and the line that replaced guessing.
 - [HTTP/2 on the public port](http2.md): one connection for all requests, and what it took to bound its streams.

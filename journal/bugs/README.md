@@ -918,6 +918,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [One user's 600 searches or batches got the others refused](memory-and-time/bug-a-flood-gets-others-refused.md)
 - [A batch of fused searches overloaded its own idle node](memory-and-time/bug-batch-of-fusions-is-refused.md)
 - [A bulk load kept its own user's small writes waiting](memory-and-time/bug-small-writes-wait-behind-a-load.md)
+- [Small writes starved in an overload of searches](memory-and-time/bug-small-writes-starve-in-an-overload.md)
 - [A batch overloaded its own idle node](memory-and-time/bug-batch-overloads-its-idle-node.md)
 - [The copies of a key's filter took a node past its memory limit](memory-and-time/bug-copies-of-a-keys-filter.md)
 - [A load read all of a document's earlier versions into memory](memory-and-time/bug-earlier-versions.md)
