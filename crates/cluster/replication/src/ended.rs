@@ -29,20 +29,18 @@ pub(crate) struct End {
 
 pub(crate) type Ends = BTreeMap<CollectionUid, End>;
 
-/// What the file holds, and the cluster state as of which that is so.
-pub(crate) type EndedFile = tokio::sync::Mutex<Option<(Ends, Arc<ClusterState>)>>;
+/// What the file holds, and the `placed_at` of the cluster state as of which that is so.
+pub(crate) type EndedFile = tokio::sync::Mutex<Option<(Ends, Snapshot)>>;
 
 /// A damaged file has none.
 pub(crate) fn read(disk: &dyn Disk) -> io::Result<Ends> {
     Ok(sealed::read::<Vec<_>>(disk, FILE)?.into_iter().flatten().collect())
 }
 
-fn updated(mut ends: Ends, before: &ClusterState, now: &ClusterState) -> Ends {
+fn updated(mut ends: Ends, now: &ClusterState) -> Ends {
     let with_uid = |it: &Arc<Collection>| Some((it.uid?, it.clone()));
-    for (uid, dropped) in before.all_collections().filter_map(with_uid).filter(|it| now.has_dropped(it.0)) {
-        if let Some(last_purge) = now.purge_missing_from(&dropped.name, None, Snapshot(0), &[]) {
-            ends.insert(uid, End { id: dropped.id, last_write: Snapshot(0), last_purge });
-        }
+    for (uid, (id, last_purge)) in now.dropped_with_purges() {
+        ends.insert(uid, End { id, last_write: Snapshot(0), last_purge });
     }
     for (uid, it) in now.all_collections().filter_map(with_uid) {
         // One that is open under a new number needs none, and nor does one whose closing a force has lost.
@@ -63,18 +61,17 @@ impl PartLog {
     /// Brings the file up to date if the disk allows it. A full disk must not keep the replicas from being deleted.
     pub(crate) async fn record_ends(&self) {
         let (mut file, now) = (self.ended.lock().await, self.log.cluster_state());
-        if file.as_ref().is_some_and(|(_, before)| before.placed_at() == now.placed_at()) {
-            *file = file.take().map(|(ends, _)| (ends, now));
+        if file.as_ref().is_some_and(|(_, placed_at)| *placed_at == now.placed_at()) {
             return;
         }
         let (disk, known) = (self.env.disk.clone(), file.clone());
         let record = move || {
-            let (old, before) = known.map_or_else(|| read(&*disk).map(|it| (it, now.clone())), Ok)?;
-            let ends = updated(old.clone(), &before, &now);
+            let old = known.map_or_else(|| read(&*disk), |(ends, _)| Ok(ends))?;
+            let ends = updated(old.clone(), &now);
             if ends != old {
                 sealed::write(&*disk, FILE, &Vec::from_iter(&ends))?;
             }
-            io::Result::Ok((ends, now))
+            io::Result::Ok((ends, now.placed_at()))
         };
         match self.env.blocking(record).await {
             Ok(recorded) => *file = Some(recorded),

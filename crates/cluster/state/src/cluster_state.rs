@@ -51,7 +51,10 @@ pub struct ClusterState {
     /// The uids of the collections that have been dropped from version 6 on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) dropped_uids: Arc<BTreeSet<CollectionUid>>,
-    /// Those of them that some node has yet to report as deleted.
+    /// The number and the last purge of each that had one, from version 8 on.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) dropped_with_purges: Arc<BTreeMap<CollectionUid, (CollectionId, Snapshot)>>,
+    /// The dropped collections that some node has yet to report as deleted.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) remains: Arc<BTreeMap<CollectionId, Remains>>,
     /// The seals of collections that have been dropped from version 6 on, the last drop first.

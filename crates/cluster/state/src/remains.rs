@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tideline_model::{CollectionUid, NodeId, Snapshot, Version};
+use tideline_model::{CollectionId, CollectionUid, NodeId, Snapshot, Version};
 
 use crate::cluster_state::Remains;
 use crate::{ClusterState, Collection, Incarnation, Outcome, Refusal, ShardRef, Stage};
@@ -13,6 +13,11 @@ impl ClusterState {
     /// Whether this history has dropped the collection, under version 6 or later.
     pub fn has_dropped(&self, uid: CollectionUid) -> bool {
         self.dropped_uids.contains(&uid)
+    }
+
+    /// The collections that were dropped after a purge, under version 8 or later, each with its number and its last purge.
+    pub fn dropped_with_purges(&self) -> impl Iterator<Item = (CollectionUid, (CollectionId, Snapshot))> {
+        self.dropped_with_purges.iter().map(|(&uid, &end)| (uid, end))
     }
 
     /// The shard's last purge, if the log has trimmed it and waits for the node to clear it from its log of parts.
@@ -69,6 +74,10 @@ impl ClusterState {
         }
         self.remember_seals(at, collection);
         Arc::make_mut(&mut self.dropped_uids).extend(collection.uid);
+        if self.version >= Version::V8 && collection.last_purge() > Snapshot(0) {
+            let end = collection.uid.map(|uid| (uid, (collection.id, collection.last_purge())));
+            Arc::make_mut(&mut self.dropped_with_purges).extend(end);
+        }
         if collection.life.stage != Stage::Closed {
             self.remember_remains(at, collection);
         }
