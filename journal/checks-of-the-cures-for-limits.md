@@ -13,6 +13,21 @@ The cures for imports and for archives bred the most, as they did [the first tim
 | The operator's tools | Five upgrades under load with a second site, 17 salvages, and 25 of 30 random stories. The other five ended in loud refusals. |
 | The simulation | 6,000 new seeds from 710,000,000 on. The other 14,000 that we meant to run gave way to the builds. |
 
+## What the cures cost
+
+`201bc767` and `9137ded3`, which has all but the last few, ran in turn on three nodes of a quiet AMD EPYC of 32 cores, with the profile `quick`. The runs were `three_nodes.py --seconds 5 --clients 256`,
+which checked about 45 answers for each size first, and `small_writes.py --rate 1000 --seconds 5`. The machine waited 50 s for its host in the first run of the older program.
+
+| | before | after |
+|---|---|---|
+| Shards of 30,000: the mix, searches a second | 11,840; 12,329; 12,162; 12,428 | 12,322; 12,494; 12,532; 12,302 |
+| The same in one matter | 16,538; 19,419; 18,965; 18,864 | 19,052; 19,127; 18,878; 18,640 |
+| Shards of 300,000: the mix | 4,643; 5,141; 5,180; 5,351 | 4,919; 5,125; 4,960; 5,102 |
+| The same in one matter | 9,094; 10,678; 10,608; 11,331 | 11,004; 10,707; 11,042; 10,550 |
+| A small write, ms of CPU | 2.14; 1.83; 1.90; 2.02 | 1.96; 2.01; 1.93; 1.98 |
+
+The mix on the larger shards may have lost 3%. [A bulk load lost more](limits-on-33-machines.md), since it now waits for its slowest node.
+
 ## The scripts of earlier bugs
 
 282 of 297 held on `f98c6ccd`. Those for peak traffic and the console's steps of 0.9.0 were not in this run.
