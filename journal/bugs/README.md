@@ -722,6 +722,11 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [After a rotation, one matter that was closed apart stopped restores and promotions](archives-and-purges/bug-rotation-stops-a-matter-closed-apart.md)
 - [New matters were not backed up into a restored, encrypted archive](archives-and-purges/bug-restored-archive-refuses-new-matters.md)
 - [Backups never went on after a force that had lost only a hold](archives-and-purges/bug-backups-never-go-on-after-a-lost-hold.md)
+- [A promoted site's backup hid that the last writes were elsewhere](archives-and-purges/bug-promoted-site-overwrites-a-pointer-after-a-force.md)
+- [A drop between two promotions was never recorded](archives-and-purges/bug-drop-between-two-promotions-is-not-recorded.md)
+- [Backups no longer missed a closed matter's only copy](archives-and-purges/bug-lost-only-copy-is-not-reported.md)
+- [A salvage withheld the only copy of lost writes](archives-and-purges/bug-salvage-withholds-a-closed-matters-quarantine.md)
+- [A promotion advised dropping the only sound copy](archives-and-purges/bug-promotion-advises-to-drop-the-only-copy.md)
 - [A first closing after an upgrade could not be repeated](archives-and-purges/bug-first-closing-after-an-upgrade-cannot-be-repeated.md)
 - [The last release restored hash chains that it could not explain](archives-and-purges/bug-old-timer-breaks-scope-chains.md)
 - [A second site's refusal told of a hidden matter](archives-and-purges/bug-pattern-tells-of-a-hidden-matter.md)

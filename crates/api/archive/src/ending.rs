@@ -100,9 +100,19 @@ impl<'a> Endings<'a> {
         closed: Option<&CollectionBody>,
         archive: &Archive,
     ) -> Result<Option<Ending>> {
-        let is_home =
-            closed.and_then(|it| it.archive.as_ref()).is_some_and(|it| archive.is_home_of(name, it));
-        self.record_in(name, closed, archive, is_home).await
+        let location = closed.and_then(|it| it.archive.as_ref());
+        let is_home = location.is_some_and(|it| archive.is_home_of(name, it));
+        let recorded = self.record_in(name, closed, archive, is_home).await?;
+        // Nothing tells a lost archive from a disk that will have its turn again, so this fails only once.
+        if !is_home && location.is_some_and(|it| archive.is_new_at(it)) {
+            let last_write = sound_backup(archive, name).await?.map(|it| it.seal().last_write);
+            ensure!(
+                last_write == closed.map(|it| it.snapshot),
+                "it was closed into the archive that this one replaces. Keep that, or else its only copy is lost. Later \
+                 backups won't say so again"
+            );
+        }
+        Ok(recorded)
     }
 
     /// `is_home` says that the archive must have all of a closed collection's writes.

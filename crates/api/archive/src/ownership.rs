@@ -28,7 +28,7 @@ pub enum Site {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Record {
     pub state: State,
-    /// The site that has taken this collection over, unless the whole archive has been taken over since.
+    /// The site that has taken this collection over, unless another has taken the whole archive over since.
     pub owner: Option<Site>,
     /// The site that has taken the whole archive over. It owns the collections that have no owner of their own.
     pub archive_owner: Option<Site>,
@@ -172,7 +172,9 @@ fn bar(record: &Record, local: &Local) -> Option<Refusal> {
     {
         Some(Refusal::LostDrop)
     } else if record.owner == Some(Site::This) {
-        None
+        // Even the owner lacks the writes elsewhere, if a force has taken it back to before them.
+        let has_lost_them = local.newest == Knowledge::Lost && local.lacks_writes_from_elsewhere();
+        (record.state == State::Elsewhere && has_lost_them).then_some(Refusal::Outdated)
     } else if local.is_drill && local.newest != Knowledge::Signed {
         Some(Refusal::Drill)
     } else if record.state == State::Closed && record.closed_by == Some(Site::Other) {

@@ -42,7 +42,7 @@ pub(crate) struct Owner {
     #[serde(default)]
     pub after: Snapshot,
     /// It rises each time that the whole archive passes to another site. A collection's owner has that of the archive's owner
-    /// at the time, and so counts only until the next.
+    /// at the time, and so counts only until the next, unless that is its own site's.
     #[serde(default)]
     pub turn: u64,
 }
@@ -80,6 +80,8 @@ pub(crate) struct Expected {
     pub(crate) record: Newest,
     /// Whether the root's recipients are those that this cluster has named.
     pub(crate) is_vouched_for: bool,
+    /// Whether the log knew nothing of it at this location before this look.
+    pub(crate) is_new: bool,
     /// The ids that the log has for this location. It has none before cluster version 8.
     pub(crate) logged_ids: BTreeSet<String>,
     /// Which of those has each closed collection, where the log knows that.

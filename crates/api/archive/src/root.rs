@@ -135,6 +135,7 @@ impl Archive {
         }
         self.first_id.get_or_init(|| root.id.clone());
         Ok(Expected {
+            is_new: logged.iter().all(Option::is_none),
             is_vouched_for: named.or(logged.into_iter().flatten().flatten().next())
                 == digest_of(&root.recipients),
             logged_ids: known.ids.into_iter().flatten().map(|it| it.0).collect(),
@@ -150,11 +151,15 @@ impl Archive {
     }
 
     /// Whether the collection, which is closed into that location, is in this very archive. Disks may take turns there.
+    /// If the log doesn't know which one has it, each must, since else none would miss it.
     pub(crate) fn is_home_of(&self, name: &str, location: &str) -> bool {
-        let is_its_disk = |Expected { root, logged_ids, homes, .. }: &Expected| {
-            homes.get(name).map_or(logged_ids.len() < 2, |id| *id == root.id)
-        };
+        let is_its_disk = |it: &Expected| it.homes.get(name).is_none_or(|id| *id == it.root.id);
         self.is_at(location) && self.expected.get().is_none_or(is_its_disk)
+    }
+
+    /// Whether this archive has just taken the place of another at that location.
+    pub(crate) fn is_new_at(&self, location: &str) -> bool {
+        self.is_at(location) && self.expected.get().is_some_and(|it| it.is_new)
     }
 
     /// Has the cluster remember that there is an archive here, before it has written to that.
@@ -307,7 +312,14 @@ mod tests {
         let (question, known, recipients) = Default::default();
         let (root, record) = archive.settle_root(&question, &known, &recipients).await.unwrap();
         let (logged_ids, homes) = Default::default();
-        _ = archive.expected.set(Expected { root, record, is_vouched_for: true, logged_ids, homes });
+        _ = archive.expected.set(Expected {
+            root,
+            record,
+            is_vouched_for: true,
+            is_new: true,
+            logged_ids,
+            homes,
+        });
         std::fs::rename(&mount, machine.path().join("share")).unwrap();
         std::fs::create_dir(&mount).unwrap();
 

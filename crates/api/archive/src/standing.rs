@@ -58,9 +58,13 @@ pub(crate) fn state_of(ending: Option<&Ending>) -> State {
 }
 
 impl Standing {
-    /// Its owner, unless the whole archive has been taken over since.
+    /// Its owner, unless another site has taken the whole archive over since.
     pub fn owner_under(&self, archive_owner: Option<&Owner>) -> Option<&Owner> {
-        self.owner.as_ref().filter(|it| archive_owner.is_none_or(|of_all| of_all.turn <= it.turn))
+        let last_turn =
+            |it: &Owner, of_all: &Owner| it.turn.saturating_add(u64::from(it.site == of_all.site));
+        self.owner
+            .as_ref()
+            .filter(|it| archive_owner.is_none_or(|of_all| of_all.turn <= last_turn(it, of_all)))
     }
 
     pub fn seen_from(&self, site: &str, archive_owner: Option<&Owner>) -> Record {

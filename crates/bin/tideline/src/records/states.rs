@@ -17,8 +17,9 @@ use super::progress;
 use super::restore::{TrustArguments, print_access, print_followed};
 use crate::connection::ConnectionArguments;
 
-const PASSED_OVER: &str = "this site has another copy, such as a drill's, which may lack writes, purges and holds. Drop that, and \
-                           restore it from the archive";
+const PASSED_OVER: &str = "this site has another copy, which may lack the archive's writes, purges and holds. If it is only a \
+                           drill's, drop it and restore it from the archive. If clients have written to it, keep it, and \
+                           back it up into a new archive or with `tideline backup --take-over`";
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tideline_index::ShardStore as Index;
-use tideline_model::{Change, CollectionUid, Digest, ShardId};
+use tideline_model::{Change, CollectionUid, Digest, ShardId, Snapshot};
 use tideline_runtime::Disk;
 use tideline_state::ChainLink;
 
@@ -23,6 +23,8 @@ pub(super) struct Find {
     pub uid: Option<CollectionUid>,
     pub rank: Rank,
     pub item: Item,
+    /// The last purge that is known to have reached it, although its history may end before that.
+    pub erased_through: Snapshot,
 }
 
 pub(super) enum Item {
@@ -43,7 +45,7 @@ pub(super) struct Evidence {
 impl Evidence {
     pub fn read(finds: &[&Find], damage: &mut Vec<String>) -> Self {
         let (mut evidence, mut names, mut places) = (Self::default(), BTreeSet::new(), BTreeMap::new());
-        for Find { folder, disk, uid, rank, item } in finds {
+        for Find { folder, disk, uid, rank, item, .. } in finds {
             match item {
                 Item::Replica(path) => {
                     let (view, path) = (Index::view_of_files(disk.clone(), path), format!("{folder}/{path}"));

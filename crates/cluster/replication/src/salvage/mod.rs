@@ -139,14 +139,18 @@ impl Salvage {
         if !found.is_empty() {
             self.require_same_cluster(name, &*disk)?;
         }
-        for (uid, end) in ended::read(&*disk)? {
+        let own_ends = ended::read(&*disk)?;
+        for (&uid, &end) in &own_ends {
             self.ends.entry(uid).and_modify(|known| *known = end.max(*known)).or_insert(end);
         }
         let folder = Arc::<str>::from(name);
         for (shard, uid, rank, item) in found {
             self.uids.entry(shard.collection).or_default().extend(uid);
             uid.into_iter().for_each(|uid| _ = self.numbers.entry(uid).or_default().insert(shard.collection));
-            let find = Find { folder: folder.clone(), disk: disk.clone(), uid, rank, item };
+            // A closing waits until its purges have reached every quarantine, whereas a drop doesn't.
+            let closing = uid.and_then(|uid| own_ends.get(&uid)).filter(|it| it.last_write > Snapshot(0));
+            let erased_through = closing.filter(|_| !rank.is_in_use).map_or(Snapshot(0), |it| it.last_purge);
+            let find = Find { folder: folder.clone(), disk: disk.clone(), uid, rank, item, erased_through };
             self.found.entry(shard).or_default().push(find);
         }
         Ok(())
@@ -216,6 +220,12 @@ impl Salvage {
         (evidence, noted, strangers)
     }
 
+    /// Whether a purge has reached all that was found of a shard. A note has no content.
+    fn has_reached_all(&self, purge: Snapshot, collection: SalvagedCollection, shard: ShardId) -> bool {
+        let finds = self.finds_of(collection).into_iter().filter(|it| shards::may_overlap(it.0, shard));
+        finds.flat_map(|it| it.1).all(|it| matches!(it.item, Item::Note(_)) || purge <= it.erased_through)
+    }
+
     /// Gives `take` all that is left of a shard, and returns its histories, the latest first.
     pub fn read<E: From<Error>>(
         &mut self,
@@ -241,11 +251,14 @@ impl Salvage {
         );
         let reached = histories.all.iter().map(|it| it.last.number).max().unwrap_or_default();
         let end = collection.uid.and_then(|uid| self.ends.get(&uid)).filter(|it| collection.id <= it.id);
-        let missed_purge = end.map(|it| it.last_purge).filter(|&it| reached < it);
+        let missed_purge = end
+            .map(|it| it.last_purge)
+            .filter(|&it| reached < it && !self.has_reached_all(it, collection, shard));
         if let Some(purge) = missed_purge {
             damage.push(format!(
                 "it has been closed or dropped, and these copies may lack its purge at write {purge}, so all are withheld. \
-                 Restore it from its archive. If that is lost, give only the folders with these copies, and repeat the purges"
+                 Restore it from its archive. If that is lost or lacks these writes, give only the folders with these copies, \
+                 move their file `ended` aside, and repeat the purges"
             ));
         } else if let Some(end) = end.filter(|it| reached < it.last_write) {
             damage.push(format!(

@@ -99,7 +99,7 @@ struct Backup {
     /// The writes that its signer has, here or elsewhere.
     all_writes: Events,
     owner: Option<SiteId>,
-    /// Whether the whole archive has been taken over since it got that owner.
+    /// Whether another site has taken the whole archive over since it got that owner.
     is_owner_outranked: bool,
 }
 
@@ -519,7 +519,9 @@ impl Step {
     fn claim_archive(&mut self, site: SiteId) {
         if self.world.archive_owner.is_none_or(|it| it.0 != site) {
             self.world.archive_owner = Some((site, self.world.positions[site]));
-            self.world.archives[REGULAR].iter_mut().for_each(|it| it.is_owner_outranked = it.owner.is_some());
+            self.world.archives[REGULAR]
+                .iter_mut()
+                .for_each(|it| it.is_owner_outranked |= it.owner.is_some_and(|owner| owner != site));
         }
     }
 

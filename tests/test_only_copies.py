@@ -1,0 +1,256 @@
+"""Endings and only copies outlast a second promotion, a force, a lost archive and a salvage."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from known_issues import KNOWN_ISSUE, promise
+from support import PROGRAM, Cluster, eventually
+from test_archives import Case
+from test_archives_after_changes import command
+from test_matters_closed_apart import COLD, close_apart, holds
+from test_owners_of_backups import TRUST, close, recorded
+from test_runbook import force_recovery, replace_disks
+from test_second_site import ALL, Sites, sites  # noqa: F401
+
+
+def lose_the_majority(cluster: Cluster) -> None:
+    replace_disks(cluster, 0, 1)
+    cluster.start(2)
+    force_recovery(cluster)
+
+
+def wait_for_last_node(case: Case, write: int) -> None:
+    eventually("the last node", lambda: case.send("GET", "", node=2).json()["snapshot"] == write)
+
+
+@pytest.mark.parametrize("promotes_the_rest", [True, False])
+def test_a_drop_between_two_promotions_is_recorded(sites, promotes_the_rest):  # noqa: F811
+    early, other = Case(sites.first), Case(sites.first)
+    with sites.following():
+        sites.back_up(early, other)
+    sites.second.run("collection", "promote", early.name)
+    sites.copy(early).ok("DELETE", "")
+    sites.second.run("collection", "promote", "--all" if promotes_the_rest else other.name)
+    sites.second.run("backup", *ALL)
+    assert recorded(early) == ("dropped", [])
+
+
+@pytest.mark.parametrize("has_other_disk", [True, False])
+def test_a_backup_misses_a_restored_matters_only_copy_although_disks_take_turns(sites, has_other_disk):  # noqa: F811
+    close(case := Case(sites.first))
+    sites.second.run("restore", *ALL, *TRUST)
+    sites.second.run("backup", *ALL)
+    if has_other_disk:
+        Path("archive").rename("home")
+        command(sites.second, PROGRAM, "backup", *ALL, "--new-archive")
+        Path("archive").rename("other")
+        Path("home").rename("archive")
+    shutil.rmtree(case.folder)
+    assert "its manifest is missing" in sites.second.refuse("backup", *ALL)
+
+
+def test_a_new_archive_in_place_of_a_lost_one_names_the_matters_that_were_closed_there(sites):  # noqa: F811
+    Case(sites.first)
+    close(case := Case(sites.first))
+    shutil.rmtree("archive")
+    assert "--new-archive" in sites.first.refuse("backup", *ALL)
+    said = sites.first.refuse("backup", *ALL, "--new-archive")
+    assert f"{case.name}: it was closed into the archive that this one replaces" in said
+
+
+@KNOWN_ISSUE
+def test_every_backup_misses_a_matter_whose_archive_was_lost_and_replaced(sites):  # noqa: F811
+    Case(sites.first)
+    close(Case(sites.first))
+    shutil.rmtree("archive")
+    sites.first.refuse("backup", *ALL, "--new-archive")
+    promise(command(sites.first, PROGRAM, "backup", *ALL)[0] != 0)
+
+
+@pytest.mark.parametrize("is_closed_again", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+def test_a_restored_closed_matter_lets_disks_take_turns(sites, is_closed_again):  # noqa: F811
+    close(case := Case(sites.first))
+    sites.second.run("restore", *ALL, *TRUST)
+    sites.second.run("backup", *ALL)
+    if is_closed_again:
+        close(sites.copy(case))
+    Path("archive").rename("home")
+    assert case.name in sites.second.refuse("backup", *ALL, "--new-archive")
+    code, said = command(sites.second, PROGRAM, "backup", *ALL)
+    promise(code == 0, said)
+
+
+@KNOWN_ISSUE
+def test_a_matter_is_closed_apart_again_after_going_back(sites, tmp_path):  # noqa: F811
+    apart, other = Case(sites.first), Case(sites.first)
+    with sites.following():
+        sites.back_up(apart, other)
+    close_apart(apart)
+    sites.first.run("backup", *ALL)
+    sites.second.run("collection", "promote", "--all")
+    sites.second.run("restore", *COLD, *TRUST)
+    sites.second.run("collection", "open", apart.name)
+    sites.copy(apart).write("more")
+    for case in (apart, other):
+        case.ok("DELETE", "")
+    back = Sites(sites.second, sites.first, tmp_path / "back")
+    with back.following():
+        back.back_up(sites.copy(apart), sites.copy(other))
+    sites.first.run("collection", "promote", "--all", *TRUST)
+    code, said = command(sites.first, PROGRAM, "collection", "close", apart.name, *COLD)
+    promise(code == 0, said)
+
+
+@KNOWN_ISSUE
+def test_a_rebuilt_site_is_promoted_beside_a_held_matter_that_stayed_apart(sites, tmp_path):  # noqa: F811
+    apart, other = Case(sites.first), Case(sites.first)
+    with sites.following():
+        sites.back_up(apart, other)
+    close_apart(apart, "case-1")
+    sites.first.run("backup", *ALL)
+    sites.second.run("collection", "promote", "--all")
+    with Cluster(tmp_path / "rebuilt", nodes=1) as rebuilt:
+        back = Sites(sites.second, rebuilt, tmp_path / "back")
+        with back.following():
+            back.back_up(sites.copy(other))
+        code, said = command(rebuilt, PROGRAM, "collection", "promote", "--all", *TRUST)
+        promise(code == 0, said)
+
+
+def test_a_hold_that_is_released_after_an_opening_does_not_return(sites):  # noqa: F811
+    apart, other = Case(sites.first), Case(sites.first)
+    with sites.following():
+        sites.back_up(apart, other)
+        close_apart(apart, "case-1")
+        sites.first.run("backup", *ALL)
+        eventually("the drop", lambda: sites.copy(apart).found() == "not_found")
+        sites.first.run("collection", "open", apart.name)
+        apart.ok("DELETE", "/holds/case-1")
+        sites.back_up(apart)
+    sites.second.run("collection", "promote", "--all")
+    assert holds(sites.copy(apart)) == []
+
+
+@pytest.mark.parametrize("is_promoted", [True, False])
+def test_a_backup_after_a_force_keeps_the_record_that_the_last_writes_are_elsewhere(tmp_path, is_promoted):
+    with Cluster(tmp_path / "first", nodes=1) as first, Cluster(tmp_path / "second") as cluster:
+        case = Case(first if is_promoted else cluster, shards=1)
+        if is_promoted:
+            Path("archive").mkdir()
+            sites = Sites(first, cluster, tmp_path)  # noqa: F811
+            with sites.following("--replicas", "3"):
+                sites.back_up(case)
+            cluster.run("collection", "promote", "--all")
+            case = sites.copy(case)
+        wait_for_last_node(case, case.write("a"))
+        cluster.stop(2)
+        Case(cluster, shards=1)
+        cluster.run("backup", *ALL)
+        close_apart(case)
+        cluster.run("backup", *ALL)
+        assert recorded(case) == ("elsewhere", [])
+        lose_the_majority(cluster)
+        command(cluster, PROGRAM, "backup", case.name, *ALL)
+        assert recorded(case) == ("elsewhere", [])
+
+
+def test_a_timer_that_is_refused_after_a_force_leaves_the_lost_receipts_verifiable(own_cluster):
+    idle, written = cases = [Case(own_cluster, shards=1) for _ in range(2)]
+    wait_for_last_node(written, [it.write("a") for it in cases][-1])
+    own_cluster.run("backup", *ALL)
+    own_cluster.stop(2)
+    written.write("lost")
+    search = {"collections": [it.name for it in cases], "text": "price"}
+    Path("answer.json").write_text(
+        own_cluster.http.post(f"{own_cluster.urls[0]}/v1/search", json=search).text
+    )
+    Path("signers.json").write_text(own_cluster.run("signers"))
+    own_cluster.run("backup", *ALL)
+    lose_the_majority(own_cluster)
+    own_cluster.run("verify", "answer.json", *ALL, *TRUST)
+    assert "another history" in own_cluster.refuse("backup", *ALL)
+    code, said = command(own_cluster, PROGRAM, "verify", "answer.json", *ALL, *TRUST)
+    assert code == 0, said
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_quarantined_writes_are_salvaged_after_their_matter_is_closed(own_cluster, is_closed):
+    case = Case(own_cluster, shards=1)
+    wait_for_last_node(case, case.write("junk"))
+    own_cluster.stop(2)
+    case.write("lost", "irreplaceable")
+    # This disk keeps its documents, and loses its log.
+    for index in (0, 1):
+        own_cluster.stop(index)
+    shutil.rmtree(Path(own_cluster.nodes[0]["data"], "log"))
+    own_cluster.wipe(1)
+    for index in range(3):
+        own_cluster.start(index)
+    force_recovery(own_cluster)
+    data = Path(own_cluster.nodes[0]["data"])
+    eventually("the quarantine", lambda: list(data.glob("*/*.kept")))
+    own_cluster.run("cluster", "confirm", "holds", "--folder", own_cluster.folder)
+    case.write("kept")
+    case.purge("junk")
+    eventually("the erasure", lambda: not case.ok("GET", "").get("erasing"))
+    if is_closed:
+        close(case)
+        eventually("the deletion", lambda: all(it.suffix == ".kept" for it in data.glob("shards/*")))
+    own_cluster.stop(0)
+    command(own_cluster, PROGRAM, "salvage", data, "-o", "salvaged")
+    assert any("irreplaceable" in it.read_text() for it in Path("salvaged").iterdir())
+
+
+def test_a_promotion_advises_no_drop_of_the_only_sound_copy(sites):  # noqa: F811
+    damaged, other = Case(sites.first), Case(sites.first)
+    damaged.write("a")
+    with sites.following():
+        sites.back_up(damaged, other)
+    damaged.write("b")
+    sites.first.run("backup", *ALL)
+    for run in damaged.runs():
+        run.write_bytes(run.read_bytes()[:-9])
+    sites.second.refuse("collection", "promote", "--all")
+    sites.second.run("collection", "promote", damaged.name, "--without-archive")
+    sites.copy(damaged).write("acknowledged")
+    _, said = command(sites.second, PROGRAM, "collection", "promote", "--all")
+    assert "If clients have written to it, keep it" in said, said
+    sites.second.run("backup", damaged.name, "--archive", "new")
+
+
+def test_a_second_site_follows_the_backups_that_go_on_after_a_force(own_cluster, tmp_path):
+    held, idle = cases = [Case(own_cluster, shards=1) for _ in range(2)]
+    wait_for_last_node(idle, [it.write("a") for it in cases][-1])
+    own_cluster.run("backup", *ALL)
+    with Cluster(tmp_path / "second", nodes=1) as second:
+        sites = Sites(own_cluster, second, tmp_path)  # noqa: F811
+        with sites.following("--replicas", "1"):
+            own_cluster.stop(2)
+            held.ok("PUT", "/holds/case-1")
+            sites.back_up(held, idle)
+            lose_the_majority(own_cluster)
+            held.ok("PUT", "/holds/case-1")
+            own_cluster.run("backup", *ALL)
+            for case in cases:
+                case.write("b")
+            sites.back_up(held, idle)
+        second.run("collection", "promote", "--all")
+        assert (sites.copy(held).found(), holds(sites.copy(held))) == (["a", "b"], ["case-1"])
+
+
+@pytest.mark.parametrize("flags", [pytest.param([], marks=KNOWN_ISSUE), ["--without-archive"]])
+def test_a_rehearsal_on_a_copy_of_the_archive_leaves_the_real_separate_one_alone(sites, flags):  # noqa: F811
+    apart, other = Case(sites.first), Case(sites.first)
+    sites.first.run("backup", *ALL)
+    close_apart(apart)
+    sites.first.run("backup", *ALL)
+    shutil.copytree("archive", "copy")
+    with sites.following("--archive", "copy"):
+        eventually("the follower", lambda: sites.copy(other).found() == [])
+    sites.second.run("collection", "promote", "--all", *flags)
+    apart.ok("PUT", "/holds/case-1")
+    code, said = command(sites.first, PROGRAM, "backup", *ALL)
+    promise(code == 0, said)
+    assert recorded(apart, "cold") == ("closed", ["case-1"])
