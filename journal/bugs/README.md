@@ -508,6 +508,10 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A purged attachment came back through the import of an export](import-and-export/bug-export-brings-a-purged-attachment-back.md)
 - [A purged draft kept unrelated mail out](import-and-export/bug-purged-draft-keeps-others-out.md)
 - [Importing a volume again undid a clawback and a redaction](import-and-export/bug-replacing-a-volume-undoes-a-clawback.md)
+- [A family in two batches lost a redaction, or got a purged attachment back](import-and-export/bug-clients-judge-families-across-batches.md)
+- [An attached memo was taken for purged mail](import-and-export/bug-memo-is-taken-for-purged-mail.md)
+- [A deleted document brought the old model's vector back](import-and-export/bug-deleted-document-brings-an-old-vector-back.md)
+- [A volume undid a clawback under other names of its columns](import-and-export/bug-clawback-is-undone-under-other-columns.md)
 - [A tracked letter took a word out of its phrase](import-and-export/bug-tracked-letter-breaks-a-phrase.md)
 - [A load file brought a purged attachment back](import-and-export/bug-load-file-brings-a-purged-attachment-back.md)
 - [Purged mail came back under other names of its columns](import-and-export/bug-purged-mail-returns-under-other-columns.md)

@@ -8,6 +8,7 @@ from itertools import groupby
 from typing import Any
 
 from ._documents import batches as in_batches
+from ._earlier_rows import EarlierRows
 from ._families import Body, Families, exported_family, rank
 from ._io import Io, Task
 from .errors import Conflict, NotAllUploaded
@@ -46,8 +47,7 @@ class Upload:
         self._unembedded: dict[str, str] = {}
         #: Why each id counts as mail that was purged under another.
         self._purged_copies: dict[str, str] = {}
-        #: The ids and the families of a load file's records that were kept out by their Message-IDs.
-        self._purged_families: set[str] = set()
+        self._earlier = EarlierRows(families, scope)
         #: The exported attachments that came before another member of their families.
         self._early: dict[str, Body] = {}
         self._blank: set[str] = set()
@@ -100,8 +100,9 @@ class Upload:
             self._purged_copies.pop(body["id"], None)
             self._early.pop(body["id"], None)
             (self._blank.discard if str(body.get("text", "")).strip() else self._blank.add)(body["id"])
+            self._earlier.add(body)
         rewritten = await self._rewrite_own(batch)
-        rest = [body for body in batch if body["id"] not in rewritten and not self._follows_purged(body)]
+        rest = await self._without_purged([body for body in batch if body["id"] not in rewritten])
         while rest:
             answer = await self._change("load", {"documents": rest, **self._options})
             overruled = {it["id"]: it["fields"] for it in answer["overruled"]}
@@ -117,18 +118,24 @@ class Upload:
                 if reason == "changed":
                     self._early[body["id"]] = body
                 elif reason == "message_id" and not exported_family(body["id"]):
-                    self._purged_families |= self._families.ties(body)
+                    self._earlier.add(body, is_kept_out=True)
             pending = set(answer["pending"])
             rest = [body for body in rest if body["id"] in pending]
 
-    def _follows_purged(self, body: Body) -> bool:
-        """Leaves a record out if an earlier batch had its message, which the node then no longer sees."""
-        if not self._families.named_by(body) & self._purged_families:
-            return False
-        self._purged_families.add(body["id"])
-        self._purged_copies[body["id"]] = "message_id"
-        self._note([body["id"]], "purged", max(self._snapshots))
-        return True
+    async def _without_purged(self, batch: list[Body]) -> list[Body]:
+        """Leaves out what the node would if it also saw the messages that earlier batches had."""
+        reasons: dict[str, str] = {}
+        for members, rows in self._earlier.trials(batch):
+            trial = {"documents": rows + members, "bring_back": self._options["bring_back"], "dry_run": True}
+            answer = await self._change("load", trial)
+            copies = {it["id"]: it["reason"] for it in answer.get("purged_copies", ())}
+            for body in members:
+                if body["id"] in copies:
+                    reasons[body["id"]] = copies[body["id"]]
+                    self._earlier.add(body, is_kept_out=True)
+        self._purged_copies |= reasons
+        self._note(reasons, "purged", max(self._snapshots))
+        return [body for body in batch if body["id"] not in reasons]
 
     def outcome(self) -> Uploaded:
         named = dict.fromkeys([*self._different, *self._unembedded, *self._kept_out("changed", "forwarded")])

@@ -205,10 +205,19 @@ impl MailMessage {
             ["thread", "in_reply_to", "inreplyto"].into_iter().filter_map(attribute).filter_map(only_word);
         let message_id = Self::id_in(document);
         let cited = cited.chain(links.iter().map(String::as_str)).filter(|&it| Some(it) != message_id);
+        // An attached memo or form may begin like a message. Where a type is lacking, only a date tells two of them apart.
+        let is_message = |text: &&str| {
+            let is_dated = || text.lines().take_while(|it| !it.is_empty()).any(|it| it.starts_with("Date: "));
+            let media_type = attribute("media_type").and_then(only_word);
+            MailId::parse(document.id.as_str()).is_some_and(|it| it.part.is_empty())
+                || from.or(message_id).is_some()
+                || media_type.map_or_else(is_dated, |it| it.starts_with("message/"))
+                || !Self::saved_in(text).is_empty()
+        };
         Self {
             message_id: message_id.map(str::to_owned),
             envelope: text.zip(from).map(|(text, from)| Envelope::new(from.to_owned(), sent, text)),
-            headline: text.and_then(Self::headline_of),
+            headline: text.filter(is_message).and_then(Self::headline_of),
             cited: cited.map(str::to_owned).collect(),
             ..Self::default()
         }

@@ -1,13 +1,42 @@
 //! What an id has said before its last version, so that a load can't undo a redaction or a clawback unasked.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Document, ErasedScope, Value};
 
-/// The attributes that hold a part of what a document says, as its text does.
-const CONTENT: [&str; 6] = ["subject", "from", "to", "cc", "bcc", "file_name"];
+/// How the names of attributes end that hold a part of what a document says, as its text does.
+const CONTENT: [&str; 12] = [
+    "subject",
+    "subjectline",
+    "title",
+    "filename",
+    "from",
+    "to",
+    "cc",
+    "bcc",
+    "author",
+    "sender",
+    "recipient",
+    "recipients",
+];
+/// What load files put before those. With other words, as in `produced_to`, it is coding. A longer word comes before its beginning.
+const PREFIXES: [&str; 12] = [
+    "email",
+    "eml",
+    "mail",
+    "message",
+    "msg",
+    "document",
+    "doc",
+    "edoc",
+    "original",
+    "orig",
+    "native",
+    "attachment",
+];
 
 /// Sums up the versions of an id before its last one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,11 +52,12 @@ pub struct Superseded {
 impl Superseded {
     /// Whether this field, as a load's answer names it, holds what a document says, and not how it is filed or coded.
     pub fn is_content(field: &str) -> bool {
-        field == "text" || field.strip_prefix("attributes.").is_some_and(|it| CONTENT.contains(&it))
+        field == "text" || field.strip_prefix("attributes.").is_some_and(names_content)
     }
 
     pub fn contents_of(document: &Document) -> impl Iterator<Item = Digest> {
-        CONTENT.into_iter().chain(["text"]).flat_map(|name| digests(document, name))
+        let names = document.attributes.keys().map(String::as_str).filter(|it| names_content(it));
+        names.chain(["text"]).flat_map(|name| digests(document, name))
     }
 
     /// Whether an earlier version has said what the record does in this field.
@@ -42,6 +72,13 @@ impl Superseded {
         let counting = [ErasedScope::Unknown, ErasedScope::Known(Some(scope.clone()))];
         self.purged_from.iter().any(|it| counting.contains(it) || self.refilled_in.contains(it))
     }
+}
+
+fn names_content(attribute: &str) -> bool {
+    let letters = String::from_iter(attribute.chars().filter(|it| it.is_alphanumeric())).to_lowercase();
+    let mut rests =
+        successors(Some(letters.as_str()), |rest| PREFIXES.iter().find_map(|it| rest.strip_prefix(it)));
+    rests.any(|it| CONTENT.contains(&it))
 }
 
 /// A field that is blank brings nothing back, and has none.

@@ -697,7 +697,7 @@ impl<'a> Loader<'a> {
         pace: &mut Pacer,
     ) -> Result<Judgement> {
         let (load, is_deleted) = (&self.load, version.is_deleted);
-        let Comparison { stored, differences, outdated, doubtful, keeps_text, follows_purge } =
+        let Comparison { mut stored, differences, outdated, doubtful, keeps_text, follows_purge } =
             self.compare(record, version, access_filter, pace).await?;
         let record = &*match keeps_text {
             true => Cow::Owned(Record { has_text: false, ..record.clone() }),
@@ -727,9 +727,19 @@ impl<'a> Loader<'a> {
         };
         let is_written = verdict.is_written();
         overruled.retain(|_| is_written || verdict == LoadOutcome::Overruled);
+        if is_written && is_deleted && self.has_changed_its_model()? {
+            // Only live documents have been embedded anew, so these may be of the model before.
+            (stored.vector, stored.passages) = Default::default();
+        }
         let document = is_written.then(|| load.merged(record, stored, &outdated, self.schema()));
         let refills = refills && is_written && follows_purge.is_none();
         Ok(Judgement { verdict, document, overruled, refills })
+    }
+
+    fn has_changed_its_model(&self) -> Result<bool> {
+        let cluster_state = self.node.log.cluster_state();
+        let model = cluster_state.collection_by_id(self.collection.id)?.known_model();
+        Ok(model.is_some_and(|it| it.change().is_some()))
     }
 
     /// A key must not be able to test guesses at what a document held while it was hidden, so no such values are compared.

@@ -11,6 +11,7 @@ mod history;
 mod input;
 mod mail;
 mod older_mail;
+mod open_family;
 mod progress;
 mod purged;
 mod records;

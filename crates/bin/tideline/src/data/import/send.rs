@@ -6,13 +6,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tideline_api::{LoadRequest, LoadResponse};
 use tideline_files::{BadRecord, Fields};
-use tideline_model::{DocId, MailId, MailMessage, MailObjection, Snapshot, Tie, names_custodian};
+use tideline_model::{DocId, MailMessage, Snapshot, Tie, names_custodian};
 use tokio::task::JoinHandle;
 
 use super::history::{Chain, History};
+use super::open_family::OpenFamily;
 use super::progress::Progress;
 use super::purged::{complaint, described};
-use super::records::{BATCH_BYTES, FamilyKey, Record, Records};
+use super::records::{BATCH_BYTES, Record, Records};
 use super::survey::{CHANGED, Survey};
 use super::totals::Totals;
 use crate::data::Remote;
@@ -36,14 +37,6 @@ pub struct Sender<'a> {
     surroundings: Vec<String>,
     /// The family with which the last batch has ended.
     open_family: Option<OpenFamily>,
-}
-
-/// A family that may go on in the next batch, where the node no longer sees a message that it has kept out.
-struct OpenFamily {
-    key: FamilyKey,
-    sent: BTreeSet<DocId>,
-    /// Why one of those was kept out.
-    objection: Option<String>,
 }
 
 /// Records with the same columns.
@@ -158,25 +151,28 @@ impl<'a> Sender<'a> {
         Ok(())
     }
 
-    /// The node judges an attachment by the earlier members of its family. So those must have arrived, and if one has been
-    /// kept out as purged mail, the rest of a load file's family is set aside.
+    /// The node judges an attachment by the earlier members of its family. So those must have arrived, and a load file's
+    /// family that goes on is first tried together with them.
     async fn continue_family(&mut self, records: &mut Vec<Record>) -> Result<()> {
-        let key = self.open_family.as_ref().map(|it| it.key);
-        if key.is_some() && records.first().is_some_and(|it| it.family_key == key) {
+        let key = records.first().and_then(|it| it.family_key);
+        let mut open = self.open_family.take().filter(|it| Some(it.key) == key);
+        let mut kept_out = BTreeMap::new();
+        if let Some(family) = &mut open {
             while !self.in_flight.is_empty() {
                 self.settle_oldest().await?;
             }
-            if let Some(reason) = self.open_family.as_ref().and_then(|it| it.objection.clone()) {
-                for record in records.extract_if(.., |it| it.family_key == key) {
-                    self.totals.reject_late(&record.named(reason.clone()), "because of a purge")?;
-                }
-            }
+            family.add(records);
+            let copies = family.purged_copies(&self.remote, records, &self.template.bring_back).await?;
+            kept_out.extend(copies.iter().filter_map(|it| Some((it.id.clone(), complaint(it, false)?))));
         }
-        if let Some(last) = records.last() {
-            let members =
-                records.iter().filter(|it| it.family_key == last.family_key && exported_id(it).is_none());
-            let sent = members.map(|it| it.document.id.clone()).collect();
-            self.open_family = last.family_key.map(|key| OpenFamily { key, sent, objection: None });
+        self.open_family = match records.last().and_then(|it| it.family_key) {
+            last if last == key && open.is_some() => open,
+            last => last.map(|key| OpenFamily::new(key, records)),
+        };
+        for record in records.extract_if(.., |it| kept_out.contains_key(&it.document.id)) {
+            self.first_named = 0;
+            self.totals
+                .reject_late(&record.named(kept_out[&record.document.id].clone()), "because of a purge")?;
         }
         Ok(())
     }
@@ -231,11 +227,6 @@ impl<'a> Sender<'a> {
         places: &BTreeMap<DocId, BadRecord>,
         unscoped: &BTreeSet<DocId>,
     ) -> Result<bool> {
-        if let Some(family) = &mut self.open_family {
-            let mut kept_out = answer.purged_copies.iter().filter(|it| it.reason == MailObjection::MessageId);
-            let reason = kept_out.find(|it| family.sent.contains(&it.id)).and_then(|it| complaint(it, false));
-            family.objection = family.objection.take().or(reason);
-        }
         let totals = &mut *self.totals;
         totals.snapshot = totals.snapshot.max(Some(answer.snapshot));
         totals.inserted += answer.inserted.len() as u64;
@@ -301,11 +292,6 @@ impl Batch {
         let records = self.records.split_off(start);
         Self { bytes: records.iter().map(|it| it.document.total_bytes()).sum(), records }
     }
-}
-
-/// The id of mail that was not read from a mailbox.
-fn exported_id(record: &Record) -> Option<MailId<'_>> {
-    MailId::parse(record.document.id.as_str()).filter(|_| record.mail_origin.is_none())
 }
 
 fn whose_value(fields: &[String]) -> &'static str {
