@@ -38,18 +38,21 @@ impl Coordinator<'_> {
             let outcome = hearing.hear_documents(seen.concat()).await;
             outcome.map(|()| (hearing.inquiries(), hearing))
         };
-        let (inquiries, mut hearing) = in_turns(env, hear_documents).await?;
+        let (mut inquiries, mut hearing) = in_turns(env, hear_documents).await?;
         drop(held);
-        for inquiry in inquiries {
+        while let Some(inquiry) = inquiries.pop() {
             let query = hearing.about_relatives(&inquiry);
             let (relatives, _held) = self.sightings::<Relatives>(query, self.every_shard().collect()).await?;
+            let is_last = inquiries.is_empty();
             let hear_relatives = async move {
                 for of_one_shard in relatives {
                     hearing.hear_relatives(&inquiry, of_one_shard).await?;
                 }
-                Result::<_>::Ok(hearing)
+                Result::<_>::Ok((if is_last { hearing.further_inquiries() } else { Vec::new() }, hearing))
             };
-            hearing = in_turns(env, hear_relatives).await?;
+            let further;
+            (further, hearing) = in_turns(env, hear_relatives).await?;
+            inquiries.extend(further);
         }
         in_turns(env, hearing.finish()).await
     }

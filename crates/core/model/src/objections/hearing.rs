@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::chains::Chains;
 use super::ties::{ENTRY_BYTES, Ties};
 use super::{
     Bond, Cause, Family, Fate, Ground, Leaving, Mark, MarkWaiver, Objections, Relatives, ScopedFamily,
     Sighting, Sightings, SightingsQuery, When, Withholding,
 };
 use crate::vocabulary::{Verdict, claims_redaction};
-use crate::{DocId, Document, Held, Pacer, Result, Schema, Scope, Snapshot, Value};
+use crate::{DocId, Document, Held, Pacer, Result, Schema, Scope, Snapshot, Tie, Value};
 
 /// The effort of adding one entry to a set, in the units of [`Pacer::spend`].
 const ENTRY_EFFORT: usize = 300;
@@ -17,6 +18,8 @@ const READING_EFFORT: usize = 100;
 /// And of validating one byte of a filter.
 const VALIDATING_EFFORT: usize = 5;
 
+type Against = BTreeMap<(Ground, ScopedFamily, Fate), BTreeSet<DocId>>;
+
 /// One question about documents that leave. Hear the documents first, and then their relatives.
 pub struct Hearing {
     leaving: Leaving,
@@ -24,8 +27,11 @@ pub struct Hearing {
     pace: Pacer,
     held: Held,
     members: Ties,
+    chains: Chains,
+    /// The families of those chains that have been sought although no leaving document is in them.
+    followed: BTreeSet<ScopedFamily>,
     /// The relatives that object to each family.
-    against: BTreeMap<(Ground, ScopedFamily, Fate), BTreeSet<DocId>>,
+    against: Against,
     /// The scopes that have untraced purges, and those documents.
     untraced: (BTreeSet<Option<Value>>, BTreeSet<DocId>),
     objections: Objections,
@@ -60,8 +66,19 @@ impl Hearing {
             tests: leaving.withheld.iter().map(|it| it.test.clone()).collect(),
             sought: None,
         };
-        let (members, against, untraced, objections) = Default::default();
-        Self { leaving, query, held: pace.room.held(), pace, members, against, untraced, objections }
+        let (members, chains, followed, against, untraced, objections) = Default::default();
+        Self {
+            leaving,
+            query,
+            held: pace.room.held(),
+            pace,
+            members,
+            chains,
+            followed,
+            against,
+            untraced,
+            objections,
+        }
     }
 
     pub fn about_documents(&self) -> (SightingsQuery, &BTreeSet<DocId>) {
@@ -80,6 +97,17 @@ impl Hearing {
             sought,
         };
         all.into_iter().map(inquiry).collect()
+    }
+
+    /// Those for the families that the relatives so far have led to. Ask until there are none.
+    pub fn further_inquiries(&mut self) -> Vec<Inquiry> {
+        let mut all = BTreeMap::<_, BTreeMap<_, BTreeSet<_>>>::new();
+        for tie @ ScopedFamily { scope, family: (by, family) } in self.chains.families() {
+            if self.members.len_of(tie) == 0 && self.followed.insert(tie.clone()) {
+                all.entry(scope.clone()).or_default().entry(by.clone()).or_default().insert(family.clone());
+            }
+        }
+        all.into_iter().map(|(scope, sought)| Inquiry { scope, is_presumed: true, sought }).collect()
     }
 
     pub fn about_relatives(&self, inquiry: &Inquiry) -> SightingsQuery {
@@ -224,8 +252,16 @@ impl Hearing {
 
     /// A document that a snapshot shows in a family stays its member, whatever becomes of it.
     async fn hear_member(&mut self, inquiry: &Inquiry, member: Sightings) -> Result<()> {
-        let Sightings { id, all, is_hidden_since, .. } = member;
         let is_sought = |(by, family): &Family| inquiry.sought.get(by).is_some_and(|it| it.contains(family));
+        let links = Vec::from_iter(member.links().filter(|it| is_sought(it.0) || is_sought(&it.1)));
+        for (above, own) in links {
+            let [above, own] =
+                [above.clone(), own].map(|family| ScopedFamily { scope: inquiry.scope.clone(), family });
+            let bytes = 4 * (above.bytes() + own.bytes());
+            self.pace.spend(2 * ENTRY_EFFORT).await;
+            self.held.add(usize::from(self.chains.join(above, own)) * bytes)?;
+        }
+        let Sightings { id, all, is_hidden_since, .. } = member;
         let shown = all.iter().filter(|it| it.when == When::Shown).flat_map(|it| &it.families);
         let lasting = BTreeSet::from_iter(shown.filter(|it| is_sought(it)).cloned());
         let (is_released, mut known) = (self.leaving.waivers.released.has(&id), BTreeMap::new());
@@ -349,14 +385,47 @@ impl Hearing {
             self.object(Ground::new(Cause::UntracedPurge), &ids, &untraced).await?;
         }
         let members = std::mem::take(&mut self.members);
-        for ((ground, tie, fate), holders) in std::mem::take(&mut self.against) {
-            self.pace.spend(ENTRY_EFFORT * members.len_of(&tie)).await;
-            let (ids, holders) = members.accused(&tie, &fate, &holders);
+        let against = std::mem::take(&mut self.against);
+        for ((ground, tie, fate), holders) in &against {
+            self.pace.spend(ENTRY_EFFORT * members.len_of(tie)).await;
+            let (ids, holders) = members.accused(tie, fate, holders);
+            if !ids.is_empty() {
+                self.object(ground.clone(), ids, holders).await?;
+            }
+        }
+        self.object_along_chains(&members, against).await?;
+        Ok((self.objections, self.held))
+    }
+
+    /// A relative also counts against the rest of its chain, as far as nearer ones haven't for the same cause.
+    async fn object_along_chains(&mut self, members: &Ties, against: Against) -> Result<()> {
+        let chains = std::mem::take(&mut self.chains);
+        let (heads, mut joined) = (chains.heads(), Ties::default());
+        for (tie, &head) in &heads {
+            self.pace.spend(ENTRY_EFFORT * (1 + members.len_of(tie))).await;
+            members.of(tie).for_each(|(id, bond)| joined.add(head.clone(), id, *bond));
+        }
+        let mut far = BTreeMap::<_, (Ground, BTreeSet<DocId>)>::new();
+        for ((ground, tie, fate), holders) in against {
+            self.pace.spend(ENTRY_EFFORT * holders.len()).await;
+            if let Some(&head) = heads.get(&tie).filter(|_| fate.carried_to.is_empty()) {
+                far.entry((ground.kind(), head)).or_insert((ground, BTreeSet::new())).1.extend(holders);
+            }
+        }
+        let mut near = BTreeMap::<_, BTreeSet<DocId>>::new();
+        for (ground, parties) in self.objections.iter().filter(|_| !far.is_empty()) {
+            self.pace.spend(ENTRY_EFFORT * parties.ids.len()).await;
+            near.entry(ground.kind()).or_default().extend(parties.ids.iter().cloned());
+        }
+        for ((kind, head), (ground, holders)) in far {
+            self.pace.spend(ENTRY_EFFORT * joined.len_of(head)).await;
+            let (mut ids, holders) = joined.accused(head, &Fate::default(), &holders);
+            ids.retain(|&id| near.get(&kind).is_none_or(|it| !it.contains(id)));
             if !ids.is_empty() {
                 self.object(ground, ids, holders).await?;
             }
         }
-        Ok((self.objections, self.held))
+        Ok(())
     }
 }
 
@@ -397,6 +466,12 @@ impl Mark {
 }
 
 impl Ground {
+    /// The same without the name of a family, which differs along a chain. A mark stays, since it is waived by name.
+    fn kind(&self) -> Self {
+        let value = self.value.clone().filter(|it| !Tie::names_parent(&it.0));
+        Self { value, ..self.clone() }
+    }
+
     /// About how much memory an objection takes beside its ids.
     pub fn bytes(&self) -> usize {
         8 * ENTRY_BYTES + self.value.as_ref().map_or(0, |(name, value)| name.len() + value.bytes())

@@ -4,6 +4,7 @@
 //! The shards say what the leaving documents have been ([`SightingsQuery`]), and then the same of the other members of
 //! their families. [`Hearing`] turns that into objections.
 
+mod chains;
 mod hearing;
 mod negations;
 mod sightings;

@@ -71,6 +71,10 @@ impl Ties {
         self.0.iter()
     }
 
+    pub fn of(&self, tie: &ScopedFamily) -> impl Iterator<Item = (&DocId, &Bond)> {
+        self.0.get(tie).into_iter().flatten()
+    }
+
     pub fn len_of(&self, tie: &ScopedFamily) -> usize {
         self.0.get(tie).map_or(0, BTreeMap::len)
     }

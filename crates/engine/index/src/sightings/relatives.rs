@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tideline_model::objections::{Relatives, Sightings, SightingsQuery};
 use tideline_model::vocabulary::may_head_family;
-use tideline_model::{DocId, Filter, Pacer, Result, Snapshot, Value};
+use tideline_model::{DocId, Filter, Pacer, Result, Snapshot, Tie, Value};
 use tideline_postings::DocSet;
 
 use super::purged::Purges;
@@ -18,9 +18,12 @@ impl View {
         let (mut walk, mut purges) = (Walk::new(self, query, pace)?, Purges::new(self, query, pace)?);
         let any_family =
             Filter::Or(query.sought.iter().flatten().flat_map(|(by, all)| members_of(by, all)).collect());
+        let parents = query.sought.iter().flatten().filter(|it| Tie::names_parent(it.0));
+        let links = Vec::from_iter(parents.map(|(by, all)| links_of(by, all)));
+        let any_link = (!links.is_empty()).then_some(Filter::Or(links));
         let mut ids = BTreeSet::new();
         for (place, segment) in (0..).zip(self.all_segments()) {
-            let candidates = walk.candidates(place, &any_family, pace).await?;
+            let candidates = walk.candidates(place, &any_family, any_link.as_ref(), pace).await?;
             let mut reader = segment.row_reader();
             for ordinal in candidates.iter() {
                 pace.spend(LOOK_UP_EFFORT * self.all_segments().len()).await;
@@ -37,7 +40,7 @@ impl View {
             walk.add(id, pace).await?;
         }
         let mut members = walk.finish(pace).await?;
-        members.retain(can_object);
+        members.retain(|it| can_object(it) || it.links().next().is_some());
         let mut found = Relatives { members, ..purges.finish(pace).await? };
         for (_, id) in &found.purged {
             pace.spend(LOOK_UP_EFFORT * self.all_segments().len()).await;
@@ -62,6 +65,12 @@ fn members_of(by: &str, families: &BTreeSet<String>) -> [Filter; 3] {
     ]
 }
 
+/// A filter for the members that have a parent, and so may lead to another family.
+fn links_of(by: &str, families: &BTreeSet<String>) -> Filter {
+    let families = families.iter().filter(|it| !Tie::is_placeholder(it)).cloned().collect();
+    Filter::And(vec![Filter::Exists(by.to_owned()), Filter::Or(members_of(by, &families).into())])
+}
+
 fn can_object(member: &Sightings) -> bool {
     member.is_hidden_since
         || member.all.iter().any(|it| it.has_left_sight || !it.marks.is_empty() || !it.passed.is_empty())
@@ -69,8 +78,14 @@ fn can_object(member: &Sightings) -> bool {
 
 impl Walk<'_> {
     /// A segment's versions that may have been in one of the families, less the current ones that have been clean since the
-    /// first snapshot.
-    async fn candidates(&self, place: u32, any_family: &Filter, pace: &mut Pacer) -> Result<DocSet> {
+    /// first snapshot and are no link of a chain.
+    async fn candidates(
+        &self,
+        place: u32,
+        any_family: &Filter,
+        any_link: Option<&Filter>,
+        pace: &mut Pacer,
+    ) -> Result<DocSet> {
         let Self { view, query, .. } = *self;
         let segment = &view.all_segments()[place as usize];
         let run = match &query.scope {
@@ -94,7 +109,7 @@ impl Walk<'_> {
         let unchanged =
             members.and(&live).and_not(&patched(query.schema.attributes.keys().cloned().collect()));
         let claiming = self.judges.keys().map(|&name| Filter::Exists(name.clone()));
-        let suspect = Filter::Or(claiming.chain(query.tests.iter().cloned()).collect());
+        let suspect = Filter::Or(claiming.chain(query.tests.iter().chain(any_link).cloned()).collect());
         let suspects = view.passing_at(place, unchanged.clone(), through, &suspect, pace).await?;
         Ok(members.and_not(&unchanged).or(&suspects))
     }

@@ -1,0 +1,51 @@
+//! Joins the families that a chain of parents makes one, such as that of a message, its archive and a file in that.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Family, ScopedFamily, Sightings, When};
+use crate::Tie;
+
+/// The families that each is joined to, by a document that is the child in one and the parent in the other.
+#[derive(Default)]
+pub(super) struct Chains(BTreeMap<ScopedFamily, BTreeSet<ScopedFamily>>);
+
+impl Sightings {
+    /// Each family of its parent, with that of its own children. A document that no snapshot shows joins those that it had.
+    pub fn links(&self) -> impl Iterator<Item = (&Family, Family)> {
+        let is_shown = self.all.iter().any(|it| it.when == When::Shown);
+        let counting =
+            self.all.iter().filter(move |it| it.when == if is_shown { When::Shown } else { When::Earlier });
+        let above = counting.flat_map(|it| &it.families).filter(|(by, parent)| {
+            Tie::names_parent(by) && !Tie::is_placeholder(parent) && parent != self.id.as_str()
+        });
+        above.map(|family| (family, (family.0.clone(), self.id.as_str().to_owned())))
+    }
+}
+
+impl Chains {
+    /// Returns whether that is news.
+    pub fn join(&mut self, one: ScopedFamily, other: ScopedFamily) -> bool {
+        self.0.entry(one.clone()).or_default().insert(other.clone());
+        self.0.entry(other).or_default().insert(one)
+    }
+
+    pub fn families(&self) -> impl Iterator<Item = &ScopedFamily> {
+        self.0.keys()
+    }
+
+    /// For each family of a chain, the one that stands for them all.
+    pub fn heads(&self) -> BTreeMap<&ScopedFamily, &ScopedFamily> {
+        let mut heads = BTreeMap::new();
+        for head in self.0.keys() {
+            let mut open = vec![head];
+            while let Some(family) = open.pop() {
+                if let Entry::Vacant(entry) = heads.entry(family) {
+                    entry.insert(head);
+                    open.extend(&self.0[family]);
+                }
+            }
+        }
+        heads
+    }
+}
