@@ -52,6 +52,7 @@ The mix on the larger shards may have lost 3%. [A bulk load lost more](limits-on
 
 - The model check with two faults and a third shard was stopped unfinished after 114 minutes of CPU in an optimised build. It needs a smaller scope.
 - `busy_voters_replace_a_slow_leader_at_their_first_try` took at most 428 ms of its 500 on 212 seeds with three voters. Five voters were not tried, and the one stall of a voter's log is still unexplained.
+- `more_documents_behind_filters` failed once on a crowded machine. One batch had 256 MB more reserved than usual, as a merge does, and the next had 28 MB too much on its heap. It now lets the node settle before each batch, with the same bounds. No second reader has seen that.
 - Second readers found three tests of loads narrower since `override` is needed for an earlier text: the resend from 0.8.0, the random loads of `test_import_keeps_tags.py`, and an upload in `test_sign_on.py`.
 
 ## Leads

@@ -130,5 +130,6 @@ fn more_documents_behind_filters() {
         write(node, (0..documents).map(document));
         node.must("POST c/search", json!({}));
     };
-    sweep(960_000, fill, |_, _| (), FILTERED);
+    // A merge that began during one batch would allocate during the next, under a reservation from before that.
+    sweep(960_000, fill, |node, _| node.settle(), FILTERED);
 }
