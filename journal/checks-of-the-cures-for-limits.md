@@ -3,6 +3,8 @@
 Four models tested `f98c6ccd` and found 37 bugs, but no wrong hit of a search by words or by a given vector, and no lost write. Three more read the cures, and found 18 further bugs within half an hour, most of them made by those cures.
 The cures for imports and for archives bred the most, as they did [the first time](checks-of-the-first-cures-for-0-10.md). [The README](../README.md#known-issues) has what is open.
 
+No tester has seen the cures of those 18, or those for floods, the memory of batches and small writes in an overload.
+
 ## What held on `f98c6ccd`
 
 | part | |
@@ -53,6 +55,7 @@ The mix on the larger shards may have lost 3%. [A bulk load lost more](limits-on
 - The model check with two faults and a third shard was stopped unfinished after 114 minutes of CPU in an optimised build. It needs a smaller scope.
 - `busy_voters_replace_a_slow_leader_at_their_first_try` took at most 428 ms of its 500 on 212 seeds with three voters. Five voters were not tried, and the one stall of a voter's log is still unexplained.
 - `more_documents_behind_filters` failed once on a crowded machine. One batch had 256 MB more reserved than usual, as a merge does, and the next had 28 MB too much on its heap. It now lets the node settle before each batch, with the same bounds. No second reader has seen that.
+- No second reader has seen the two tests that replace `a_busy_cluster_pauses_only_work_in_spare_time_and_that_still_ends`, the spare memory in the sweep of batches, or the last change to the model of ownership.
 - Second readers found three tests of loads narrower since `override` is needed for an earlier text: the resend from 0.8.0, the random loads of `test_import_keeps_tags.py`, and an upload in `test_sign_on.py`.
 
 ## Leads
