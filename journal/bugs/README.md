@@ -922,6 +922,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A search with a short deadline didn't say that its node had no quorum](memory-and-time/bug-f-deadline-hides-no-quorum.md)
 - [The backlog of a short stall was shed](memory-and-time/bug-f-short-stall-is-shed.md)
 - [Writes are refused for a moment of lag](memory-and-time/bug-f-writes-refused-for-a-moment-of-lag.md)
+- [The test of slow highlights failed now and then, since they were quick](memory-and-time/bug-test-of-slow-highlights-was-quick.md)
 - [Threads that shared a Python client closed each other's connections](memory-and-time/bug-threads-share-a-pool.md)
 - [With about 100 coordinators, searches can be refused by chance](memory-and-time/bug-admission-depends-on-chance.md)
 - [Searches were refused while the cores idled (partly open)](memory-and-time/bug-refusals-on-idle-cores.md)

@@ -211,6 +211,11 @@ async fn an_answer_that_is_too_large_is_refused_and_can_be_had_in_pages() {
     }
 }
 
+/// A filter that finds "z" at once. To highlight a run of "a", each token is compared with that many before it.
+fn slow_to_highlight(words: usize) -> serde_json::Value {
+    json!({"match": format!("z OR \"b{}\"", " a".repeat(words))})
+}
+
 #[tokio::test]
 async fn slow_highlights_leave_threads_for_writes_and_for_quick_ones() {
     // This is more than the node has blocking threads.
@@ -222,9 +227,9 @@ async fn slow_highlights_leave_threads_for_writes_and_for_quick_ones() {
     let write = |id, text| {
         serve.ok("POST /v1/collections/cases/write", json!({"upsert": [{"id": id, "text": text}]}))
     };
-    write("long", "a ".repeat(1 << 20)).await;
+    write("long", "a ".repeat(1 << 20) + "z").await;
 
-    let body = json!({"filter": {"match": "b OR ".repeat(10_000) + "a"}, "include": ["highlights"], "timeout_ms": 600_000});
+    let body = json!({"filter": slow_to_highlight(10_000), "include": ["highlights"], "timeout_ms": 600_000});
     let searches =
         (0..SEARCHES).map(|_| Box::pin(serve.send("POST /v1/collections/cases/search", body.to_string())));
     let meanwhile = async {
@@ -247,10 +252,10 @@ async fn slow_highlights_do_not_keep_another_users_long_text_waiting() {
     let serve = Serve::spawn(folder.path(), &["--latency-goal-ms", "600000"]);
     with_retries(|| serve.client.ready()).await.unwrap();
     serve.ok("PUT /v1/collections/cases", json!({"shards": 1})).await;
-    let documents = json!([{"id": "slow", "text": "a ".repeat(1 << 21)}, {"id": "long", "text": "c ".repeat(1 << 18) + "z"}]);
+    let documents = json!([{"id": "slow", "text": "a ".repeat(1 << 21) + "z"}, {"id": "long", "text": "c ".repeat(1 << 18) + "y"}]);
     serve.ok("POST /v1/collections/cases/write", json!({"upsert": documents})).await;
 
-    let slow = json!({"filter": {"match": "b OR ".repeat(16_000) + "a"}, "include": ["highlights"], "timeout_ms": 600_000});
+    let slow = json!({"filter": slow_to_highlight(16_000), "include": ["highlights"], "timeout_ms": 600_000});
     let searches = (0..4).map(|_| Box::pin(serve.send(SEARCH, slow.to_string())));
     let meanwhile = async {
         await_metric(&serve.client, "tideline_searches_running", 4.0).await;
@@ -258,7 +263,7 @@ async fn slow_highlights_do_not_keep_another_users_long_text_waiting() {
         tokio::time::sleep(Duration::from_millis(200)).await;
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         let request = http.post(format!("{}/v1/collections/cases/search", serve.url));
-        let body = json!({"text": "z", "include": ["highlights"]});
+        let body = json!({"text": "y", "include": ["highlights"]});
         request.header("Tideline-User", "another").body(body.to_string()).send().await.unwrap().status()
     };
     tokio::select! {
@@ -271,12 +276,12 @@ async fn slow_highlights_do_not_keep_another_users_long_text_waiting() {
 async fn highlights_that_prove_slow_halfway_are_whole() {
     let (_folder, serve) = Serve::in_new_folder().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
-    let documents = ["x", "y", "z"].map(|id| json!({"id": id, "text": "c ".repeat(600) + "a"}));
+    let documents = ["x", "y", "z"].map(|id| json!({"id": id, "text": "a ".repeat(600) + "z"}));
     serve.ok("POST /v1/collections/cases/write", json!({"upsert": documents})).await;
-    let body = json!({"filter": {"match": "b OR ".repeat(1000) + "a"}, "include": ["highlights"]});
+    let body = json!({"filter": slow_to_highlight(1000), "include": ["highlights"]});
     let answer = serve.ok("POST /v1/collections/cases/search", body).await;
     for hit in 0..3 {
-        assert_eq!(answer["hits"][hit]["highlights"], json!([{"start": 1200, "end": 1201, "text": "a"}]));
+        assert_eq!(answer["hits"][hit]["highlights"], json!([{"start": 1200, "end": 1201, "text": "z"}]));
     }
 }
 
