@@ -128,10 +128,7 @@ async fn run_locally(
         Upgrade::MIN_NODES
     );
     let first_program = upgrade_from.as_ref().unwrap_or(&program);
-    let (mut cluster, root_key) = spawn(first_program, folder, nodes.into(), extras.drills)?;
-    if upgrade_from.is_some() {
-        permit_founding(&mut cluster)?;
-    }
+    let (cluster, root_key) = spawn(first_program, folder, nodes.into(), extras.drills)?;
     let mut cluster = cluster.once_ready().await?;
     let urls: Vec<_> = cluster.nodes().iter().map(|node| node.url.clone()).collect();
     let record = folder.join("record.zst");
@@ -170,17 +167,6 @@ async fn run_locally(
     };
     drop(cluster);
     outcome.and_then(|()| check(&record))
-}
-
-/// The seeds of release 0.8.0 found a cluster only if they start with this file.
-fn permit_founding(cluster: &mut LocalCluster) -> Result<()> {
-    for index in 0..cluster.nodes().len() {
-        let marks = cluster.nodes()[index].data.with_file_name("marks");
-        std::fs::create_dir_all(&marks)?;
-        std::fs::write(marks.join("may-found"), "")?;
-        cluster.restart(index)?;
-    }
-    Ok(())
 }
 
 /// Starts a cluster, and returns its root key if it is to require keys. It has no TLS either way.

@@ -35,7 +35,7 @@ pub enum LastVersion {
 pub struct KeptVersion {
     pub upserted: Document,
     pub patched: Patches,
-    /// Shards leave this empty, but release 0.8.0 requires the field.
+    /// Shards leave this empty, but release 0.9.0 requires the field.
     pub earlier: Vec<EarlierVersion>,
     #[serde(default)]
     pub past: Past,
