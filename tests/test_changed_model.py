@@ -1,6 +1,5 @@
 """Vectors of two models never meet in a collection, although no endpoint gives the same bits twice."""
 
-import contextlib
 import time
 from pathlib import Path
 
@@ -8,7 +7,6 @@ import numpy as np
 import pytest
 
 import tideline
-from known_issues import KNOWN_ISSUE, promise
 from test_meaning import MAIL, endpoint, node  # noqa: F401
 
 NEW = [{"id": "new", "text": "The river is poisoned."}]
@@ -97,14 +95,30 @@ def test_no_search_by_meaning_meets_the_vectors_of_two_models(node, endpoint, be
         mail.upload(rest, replace=True)
 
 
-@KNOWN_ISSUE
 def test_no_sentence_meets_the_old_models_vectors_in_an_old_snapshot(node, endpoint):  # noqa: F811
     mail = node.client().collection("mail")
-    then = mail.describe()["snapshot"]
+    then, [vector] = mail.describe()["snapshot"], mail.embed(["a meal to eat"])
     change(endpoint)
     mail.upload([{"id": id} for id in MAIL], replace=True, reembed=True, new_model=True)
-    with contextlib.suppress(tideline.Conflict):
-        promise(not mail.search(sentence="a meal to eat", snapshot=then).hits, "two models were compared")
+    now, sentence = mail.describe()["snapshot"], "a meal to eat"
+    alike, several = {"similar": {"sentence": sentence, "gte": 0.1}}, node.client().several(["mail"])
+    for use in [
+        lambda at: mail.search(sentence=sentence, snapshot=at),
+        lambda at: mail.search(filter=alike, snapshot=at),
+        lambda at: mail.search_all([{"sentence": sentence}], snapshot=at),
+        lambda at: mail.ranking(sentence=sentence, snapshot=at),
+        lambda at: mail.ranking(filter={"not": alike}, snapshot=at),
+        lambda at: mail.explain("soup", within=alike, snapshot=at),
+        lambda at: several.search(sentence=sentence, snapshot=at),
+        lambda at: several.ranking(sentence=sentence, snapshot=at),
+    ]:
+        use(None), use(now)
+        with pytest.raises(tideline.Conflict, match="would compare two models"):
+            use(then)
+    for words in ["search", "mail", "--meaning", sentence], ["export", "mail", "--similar", sentence, "--at-least=0.1", "-o", "out.csv"]:
+        node.run(*words, f"--snapshot={now}")
+        assert "would compare two models" in node.refuse(*words, f"--snapshot={then}")
+    assert mail.search(vector=vector, snapshot=then).hits[0].id == "lunch"
 
 
 def test_a_confined_key_takes_no_new_model(node, endpoint):  # noqa: F811

@@ -169,13 +169,14 @@ class Model:
     def __init__(self):
         self.values, self.upserts, self.patched, self.is_deleted = {}, [], set(), False
 
-    def load(self, record, replace, bring_back):
+    def load(self, record, replace, bring_back, overrides_text):
         """Returns the verdict."""
         outdated = {it for it in self.patched if any(old.get(it) == record.get(it) for old in self.upserts)}
         news = {name: value for name, value in record.items() if name not in outdated}
         undone = {name for name, value in news.items() if value != self.values.get(name)} & self.patched
         former = {it.get("text") for it in self.upserts} - {None, self.values.get("text")}
-        if self.is_deleted and bring_back and (undone or record.get("text") in former) and not replace:
+        is_taken_back = undone and not replace or record.get("text") in former and not overrides_text
+        if is_taken_back and (not self.is_deleted or bring_back) and (replace or self.is_deleted):
             verdict = "different"
         elif not self.is_there():
             verdict = "removed" if self.is_deleted and not bring_back else "inserted"
@@ -214,8 +215,9 @@ def upload(collection, record, **flags):
     )
 
 
+@pytest.mark.parametrize("text", [[], ["text"]], ids=["plain", "override text"])
 @pytest.mark.parametrize("seed", range(4))
-def test_no_mix_of_loads_and_deletes_lets_a_record_that_was_loaded_before_undo_a_patch(empty, seed):
+def test_no_mix_of_loads_and_deletes_lets_a_record_that_was_loaded_before_undo_a_patch(empty, seed, text):
     draw = random.Random(seed)
     for id in "abcdef":
         model, loaded = Model(), []
@@ -231,9 +233,9 @@ def test_no_mix_of_loads_and_deletes_lets_a_record_that_was_loaded_before_undo_a
                     draw.choice([[], ["deleted"]]),
                 )
                 marks = {name: model.values[name] for name in model.patched if record in loaded}
-                flags = {"replace": replace, "override": ["privileged", "custodian", "text"] * replace}
+                flags = {"replace": replace, "override": ["privileged", "custodian", *text] * replace}
                 verdict = upload(empty, {"id": id} | record, bring_back=bring_back, **flags)
-                assert verdict == model.load(record, replace, bring_back)
+                assert verdict == model.load(record, replace, bring_back, replace and text)
                 assert marks.items() <= model.values.items()
                 loaded += [record] * (verdict not in ("different", "removed"))
             elif step == "patch":

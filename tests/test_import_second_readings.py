@@ -159,7 +159,7 @@ def test_each_reading_of_a_word_keeps_its_neighbours(importer, markup, readings,
     [it] = importer.read("in.eml", f"{head}{body}--b--\n").values()
     words = " ".join(it["text"].split())
     assert [word for word in readings if f"We agreed on {word} fixing in Zürich" not in words] == []
-    assert words.count("as they were") < 200
+    assert words.count("as they were") <= 80 * (4 + has_plain_form)
 
 
 def test_a_purged_matters_id_is_refused_with_its_remedy(importer, cluster):  # noqa: F811

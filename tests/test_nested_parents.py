@@ -1,10 +1,14 @@
 """A family that is written as a chain of parents is withheld as a whole."""
 
+from pathlib import Path
+
 import pytest
 
 from known_issues import KNOWN_ISSUE, promise
+from test_disclose import all_bytes
 from test_exports_after_changes import handed_over, refusal
 from test_family_layouts import WITHHOLD, loaded
+from test_import_ordinary_files import Importer
 from test_sign_on import mark
 
 FAMILY = {"X1": "", "X2": "X1", "X3": "X2", "X4": "X3", "X5": "X1", "X6": "X5"}
@@ -37,9 +41,82 @@ def test_a_file_does_not_leave_without_a_word_on_its_purged_message(cluster):
     assert "--released 'X1'" in refusal(cluster, cases, BY_PARENTS, "--withhold=parentid=X1")
 
 
+@pytest.mark.parametrize("member", ["X1", "X4", "X6"])
+def test_a_mark_reaches_across_a_purged_archive_that_is_released(cluster, member):
+    cases = loaded(cluster, "ParentID", FAMILY | OTHERS)
+    cases.purge(["X2"])
+    flags = [WITHHOLD, BY_PARENTS, "--released=X2"]
+    assert len(handed_over(cluster, cases, *flags)) == len(FAMILY | OTHERS) - 1
+    mark(cases, member)
+    assert sorted(handed_over(cluster, cases, *flags)) == sorted(OTHERS)
+
+
 @KNOWN_ISSUE
-def test_a_mark_reaches_across_a_purged_archive_that_is_released(cluster):
+def test_a_mark_reaches_a_file_that_leaves_alone_across_a_released_archive(cluster):
     cases = loaded(cluster, "ParentID", FAMILY | OTHERS)
     mark(cases, "X1")
     cases.purge(["X2"])
-    promise("X3" not in handed_over(cluster, cases, WITHHOLD, BY_PARENTS, "--released=X2"))
+    promise(not handed_over(cluster, cases, WITHHOLD, BY_PARENTS, "--released=X2", "--where=parentid=X2"))
+
+
+@pytest.mark.parametrize("none", ["", "ROOT"])
+@pytest.mark.parametrize("top", ["X000", "letter", pytest.param("0", marks=KNOWN_ISSUE)])
+def test_a_chain_needs_no_digit_in_its_ids(cluster, top, none):
+    cases = loaded(cluster, "ParentID", {top: none, "zip": top, "memo": "zip", "Y1": none, "Y2": "Y1"})
+    mark(cases, "memo")
+    promise(sorted(handed_over(cluster, cases, WITHHOLD, BY_PARENTS)) == ["Y1", "Y2"])
+
+
+def in_a_matter(cluster, cells):
+    into, rows = Importer(cluster), "".join(f"{id},{it},word{id},a\n" for id, it in cells.items())
+    into.read("in.csv", f"BegBates,ParentID,Text,Matter\n{rows}", "--cluster-by=matter")
+    cases = cluster.client().collection(into.name)
+    cases.add_attributes({"privileged": "boolean"})
+    return cases
+
+
+@pytest.mark.parametrize("none", ["", "0"])
+def test_parents_tie_a_family_unasked_and_the_lack_of_one_does_not(cluster, none):
+    cases = in_a_matter(cluster, {id: it or none for id, it in (FAMILY | OTHERS).items()})
+    mark(cases, "X1")
+    assert not handed_over(cluster, cases, "--where=privileged!=true")
+    assert sorted(handed_over(cluster, cases, "--match=wordY* OR wordZ1")) == sorted(OTHERS)
+    cluster.run("export", cases.name, "--scope=a", "--match=wordZ1", "-o", "hits.csv")
+    for package, flags in [("plain", []), ("withholding", ["--withhold=_id=Y1"])]:
+        cluster.run("disclose", "hits.csv.receipts.jsonl", "-o", package, "--accept", *flags)
+        shown = all_bytes(Path(package)).lower()
+        assert b"wordx3" not in shown and b"wordz1" in shown and (b"wordy3" in shown) == (not flags)
+
+
+@pytest.mark.parametrize("flags", [[], ["--scope=a"]], ids=["all", "scope"])
+def test_a_marked_file_that_is_moved_keeps_its_whole_chain_back(cluster, flags):
+    cases = in_a_matter(cluster, FAMILY | OTHERS)
+    mark(cases, "X4")
+    cases.upload([{"id": "X4", "matter": "vault"}], replace=True, move=True)
+    assert not handed_over(cluster, cases, WITHHOLD, BY_PARENTS, *flags).keys() & FAMILY
+
+
+def test_a_mark_reaches_across_a_slip_sheet_without_a_parent(cluster):
+    cases = loaded(cluster, "ParentID", FAMILY | OTHERS)
+    mark(cases, "X1")
+    cases.write([{"id": "X2", "text": "Container file"}])
+    assert not handed_over(cluster, cases, WITHHOLD, BY_PARENTS).keys() & {"X3", "X4"}
+
+
+def test_no_patch_passes_for_that_of_a_family_and_reaches_only_siblings(cluster):
+    cases = loaded(cluster, "ParentID", FAMILY | OTHERS)
+    words = ["patch", cases.name, "--where=_id=X1", BY_PARENTS, "--set=privileged=true"]
+    assert "only siblings share a parent" in cluster.refuse(*words)
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("column", ["ParentID", "BegAttach"])
+def test_families_adds_the_attachments_of_a_message_whose_own_cell_is_empty(cluster, column):
+    cases = loaded(cluster, column, {"X1": "", "X2": "X1", "Y1": ""})
+    promise(sorted(handed_over(cluster, cases, "--match=advice", f"--families={column.lower()}")) == ["X1", "X2"])
+
+
+@KNOWN_ISSUE
+def test_a_zero_makes_no_family_of_loose_files(cluster):
+    cases = loaded(cluster, "BegAttach", {"Y1": "0", "X1": "X1", "X2": "X1", "Y2": "0"})
+    promise(list(handed_over(cluster, cases, "--match=advice", "--families=begattach")) == ["Y1"])

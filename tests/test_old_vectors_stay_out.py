@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+import tideline
 from test_changed_model import change
 from test_meaning import MAIL, endpoint, node  # noqa: F401
 
@@ -23,3 +24,22 @@ def test_a_deleted_document_comes_back_without_the_old_models_vector(node, endpo
     mail.upload([{"id": "lunch", "text": MAIL["lunch"]}], replace=replace, bring_back=["deleted"])
     best = mail.search(sentence=MAIL["lunch"]).hits[0]
     assert best.id == "lunch" and np.isclose(best.score, 1, atol=0.02)
+
+
+def test_a_vector_without_a_text_is_named_and_passes_for_no_new_one(node, endpoint):  # noqa: F811
+    mail = node.client().collection("mail")
+    mail.add_attributes({"tag": "keyword"})
+    mail.write([{"id": "photo", "vector": endpoint.embed("a beach")}])
+    confined = node.client(key=node.new_key("reader", role="read", filter={"eq": {"tag": "x"}}))
+    change(endpoint)
+    for new_model in True, False:
+        with pytest.raises(tideline.NotAllUploaded, match="'photo' gets no vector: it has no text"):
+            records = [{"id": id, "tag": "seen"} for id in [*MAIL, "photo"]]
+            mail.upload(records, replace=True, reembed=True, new_model=new_model)
+    with pytest.raises(tideline.Conflict, match=r'as is that of \["photo"\]'):
+        mail.search(sentence="a meal to eat")
+    with pytest.raises(tideline.Conflict, match="still has vectors") as refusal:
+        confined.collection("mail").search(sentence="a meal to eat")
+    assert "photo" not in str(refusal.value)
+    mail.upload([{"id": "photo", "vector": endpoint.embed("a beach")}], replace=True, reembed=True)
+    assert mail.search(sentence="a beach").hits[0].id == "photo"

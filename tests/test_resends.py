@@ -2,6 +2,8 @@
 
 import random
 
+import pytest
+
 from support import PROGRAM, Cluster, eventually
 from test_meaning import endpoint, node  # noqa: F401
 from test_sign_on import FIRST_LEVEL, UNMARKED, mark, send
@@ -180,7 +182,8 @@ def test_a_load_leaves_the_records_pending_for_which_its_answer_has_no_room(clus
     assert load(documents=documents[-1:], idempotency_key="2")["inserted"] == ["08000"]
 
 
-def test_a_resend_whose_first_answer_was_not_kept_asks_for_no_record_and_says_why(tmp_path, release_0_8):
+@pytest.mark.parametrize("later", [{"text": "redacted"}, {"attributes": {"privileged": True}}], ids=str)
+def test_a_resend_whose_first_answer_was_not_kept_asks_for_no_record_and_says_why(tmp_path, release_0_8, later):
     with Cluster(tmp_path / "lone", nodes=1, program=release_0_8) as cluster:
         mail = cluster.client().create_collection("mail", attributes={"privileged": "boolean"})
         mail.write([OLD])
@@ -191,7 +194,11 @@ def test_a_resend_whose_first_answer_was_not_kept_asks_for_no_record_and_says_wh
             "the new version", lambda: send(cluster, cluster.key, "GET /v1/cluster").json()["version"] > 6
         )
         assert loader(cluster, "mail", **LOAD)() == first
-        mail.write([OLD | {"attributes": {"privileged": True}}])
+        mail.write([OLD | later])
         reply = send(cluster, cluster.key, "POST /v1/collections/mail/load", LOAD)
-        assert reply.status_code == 409 and f"took effect as write {first['snapshot']}" in reply.text
-        assert mail.document("old").attributes == {"privileged": True}
+        if "text" in later:
+            # A record that would undo a redaction is not written in any case, so no answer has to be guessed.
+            assert reply.json() == first | {"unchanged": [], "different": [{"id": "old", "fields": ["text"]}]}
+        else:
+            assert reply.status_code == 409 and f"took effect as write {first['snapshot']}" in reply.text
+        assert all(getattr(mail.document("old"), name) == it for name, it in later.items())

@@ -179,18 +179,22 @@ def test_nobody_uses_a_grant_on_a_document_that_they_have_patched_into_it(junk_f
     tagger = both.as_group("taggers").collection("junk")
     assert tagger.patch({"and": []}, scope="m2", add={"tags": ["junk"]}).count == 3
 
+    forged = {"id": "m1-000", "text": "forged", "matter": "m1"}
+
     def assert_refused():
         for client in [both, both.as_group("cleaners"), cluster.client(key=provider.token("cleaners"))]:
             for change in [
                 lambda mail: mail.write(delete=["absent", "m1-000"]),
                 lambda mail: mail.write(delete=["m2-000"], if_unchanged_since=mail.describe()["snapshot"]),
                 lambda mail: mail.write([{"id": "m2-001", "text": "forged", "tags": ["junk"]}]),
-                lambda mail: mail.upload(
-                    [{"id": "m1-000", "text": "forged", "matter": "m1"}], replace=True, override=["text"]
-                ),
+                lambda mail: mail.upload([forged], replace=True, override=["text"]),
             ]:
                 with pytest.raises(tideline.Forbidden, match="only by your own patch"):
                     change(client.collection("junk"))
+            # The document was once hidden from that grant, so any text may be an earlier one, and the load stops at that.
+            with pytest.raises(tideline.NotAllUploaded, match="differs in text"):
+                client.collection("junk").upload([forged], replace=True)
+            assert everything.document("m1-000").text != "forged"
         with pytest.raises(tideline.Forbidden, match='group "cleaners"'):
             both.as_group("cleaners").collection("junk").patch(JUNK, set={"tags": ["junk"]})
 

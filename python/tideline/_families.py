@@ -1,11 +1,15 @@
 """Orders an upload so that the node sees each attachment beside its message, which may be purged mail."""
 
+import pickle
 import re
 from collections.abc import Iterable, Iterator, Mapping
+from tempfile import SpooledTemporaryFile
 from typing import Any
 
 Body = dict[str, Any]
 
+#: Beyond this, the records that are put off wait on disk.
+MOST_WAITING_BYTES = 16 << 20
 #: The id of an imported message, with which those of its attachments begin.
 MESSAGE = re.compile("M-[0-9a-f]{24,}")
 #: The names of attributes in letters alone. The node has the exact lists.
@@ -14,6 +18,14 @@ FAMILY = re.compile(
     "(family|parent|beg(in)?att|attach(ment)?(beg|range|group|parent)|groupid)(?!.*(date|name|subject)).*"
 )
 MESSAGE_ID = re.compile(".*(message|msg)id")
+NO_PARENT = re.compile("|n|na[nt]?|nil|no|none|null|false|blank|empty|unknown|root|top|self|(no)?parent|standalone")
+
+
+def is_placeholder(attribute: str, value: str) -> bool:
+    """The likes of `0` and `N/A`. Any word may stand for a kind of family, but most for a parent are its id."""
+    if re.search("[1-9]", value):
+        return False
+    return "parent" not in attribute.lower() or bool(NO_PARENT.fullmatch(re.sub(r"[\W\d_]", "", value.lower())))
 
 
 def rank(body: Body) -> tuple[str, int, str]:
@@ -41,9 +53,9 @@ class Families:
 
     def named_by(self, body: Body) -> set[str]:
         """The families and parents that a load file's record names, but for the likes of `0` and `N/A`."""
-        cells = (body.get("attributes", {}).get(name) for name in self._attributes)
-        values = (word for it in cells for word in (it if isinstance(it, list) else [it]))
-        named = {it for it in values if isinstance(it, str) and re.search("[1-9]", it)}
+        cells = ((name, body.get("attributes", {}).get(name)) for name in self._attributes)
+        values = ((name, word) for name, it in cells for word in (it if isinstance(it, list) else [it]))
+        named = {it for name, it in values if isinstance(it, str) and not is_placeholder(name, it)}
         return set() if exported_family(body["id"]) else named
 
     def ties(self, body: Body) -> set[str]:
@@ -51,18 +63,28 @@ class Families:
         return {exported_family(body["id"]) or body["id"]} | self.named_by(body)
 
     def in_order(self, bodies: Iterable[Body]) -> Iterator[Body]:
-        """Puts a load file's record off until the head of its family has come, or else until the end."""
+        """Puts a load file's record off until the end, unless it heads its family or its parent has come.
+
+        Where only a family is named, any later record may be the attached message that holds this one.
+        """
         if not self._attributes:
             yield from bodies
             return
         heads: set[str] = set()
-        waiting: dict[str, Body] = {}
-        for body in bodies:
-            id, named = body["id"], self.named_by(body)
-            waiting.pop(id, None)
-            if named - {id} and not named & heads:
-                waiting[id] = body
-            else:
-                heads.add(id)
-                yield body
-        yield from sorted(waiting.values(), key=rank)
+        #: Where each waiting record lies in the file, which has no name and ends with this process.
+        waiting: dict[str, int] = {}
+        with SpooledTemporaryFile(MOST_WAITING_BYTES) as file:
+            for body in bodies:
+                id, named = body["id"], self.named_by(body)
+                waiting.pop(id, None)
+                cells = body.get("attributes", {}).items()
+                parents = self.named_by({"id": id, "attributes": {n: it for n, it in cells if "parent" in n.lower()}})
+                if named - {id} and not parents & heads:
+                    waiting[id] = file.tell()
+                    pickle.dump(body, file)
+                else:
+                    heads.add(id)
+                    yield body
+            for id in sorted(waiting, key=lambda id: rank({"id": id})):
+                file.seek(waiting[id])
+                yield pickle.load(file)

@@ -109,11 +109,15 @@ class Searchable(ABC):
         # By the time of later pages, the caller may have changed its objects.
         vector = None if query.get("vector") is None else np.array(query["vector"])
         query = json.loads(encoded({**query, "vector": None})) | {"vector": vector}
+        as_given = dict(query)
         # A model may not give the same vector twice, and all pages must rank by one.
         if query.get("vector") is None and (sentence := query.pop("sentence", None)) is not None:
             query["vector"] = await self._embed(sentence)
         if (filter := query.get("filter")) is not None:
             query["filter"] = await self._without_sentences(filter)
+        if snapshot is not None and (as_given.keys() != query.keys() or filter != query.get("filter")):
+            # Only a search by the sentences shows that the snapshot's vectors are of the present model.
+            await Pager(partial(self.search, **as_given), 1).page(snapshot=snapshot)
         # `k` may not exceed the window, and a wider window would be another ranking.
         page_size = min(page_size, fusion_window(query) or page_size)
         pager = Pager(partial(self.search, **query), page_size)

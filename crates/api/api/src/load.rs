@@ -108,70 +108,37 @@ pub struct MessageBody {
     pub has_uncertain_ends: bool,
 }
 
+/// Makes one of the two forms of a message from the `other`, with the fields that only it has.
+macro_rules! converted {
+    ($other:ident, $($own:ident),+) => {
+        Self {
+            $($own,)+
+            message_id: $other.message_id,
+            drops_id: $other.drops_id,
+            headline: $other.headline,
+            cited: $other.cited,
+            holder: $other.holder,
+            is_saved: $other.is_saved,
+            copies: $other.copies,
+            may_have_changed: $other.may_have_changed,
+            has_uncertain_ends: $other.has_uncertain_ends,
+        }
+    };
+}
+
 impl From<MessageBody> for MailMessage {
     fn from(body: MessageBody) -> Self {
-        let MessageBody {
-            message_id,
-            drops_id,
-            headline,
-            cited,
-            from,
-            sent,
-            length,
-            heading,
-            holder,
-            is_saved,
-            copies,
-            may_have_changed,
-            has_uncertain_ends,
-        } = body;
+        let MessageBody { from, sent, length, heading, .. } = body;
         let envelope = from.map(|from| Envelope { from, sent, length, heading });
-        Self {
-            message_id,
-            drops_id,
-            headline,
-            cited,
-            envelope,
-            holder,
-            is_saved,
-            copies,
-            may_have_changed,
-            has_uncertain_ends,
-        }
+        converted!(body, envelope)
     }
 }
 
 impl From<MailMessage> for MessageBody {
     fn from(message: MailMessage) -> Self {
-        let MailMessage {
-            message_id,
-            drops_id,
-            headline,
-            cited,
-            envelope,
-            holder,
-            is_saved,
-            copies,
-            may_have_changed,
-            has_uncertain_ends,
-        } = message;
         let (from, sent, length, heading) =
-            envelope.map(|it| (Some(it.from), it.sent, it.length, it.heading)).unwrap_or_default();
-        Self {
-            message_id,
-            drops_id,
-            headline,
-            cited,
-            from,
-            sent,
-            length,
-            heading,
-            holder,
-            is_saved,
-            copies,
-            may_have_changed,
-            has_uncertain_ends,
-        }
+            message.envelope.map(|it| (Some(it.from), it.sent, it.length, it.heading)).unwrap_or_default();
+        converted!(message, from, sent, length, heading)
     }
 }
 

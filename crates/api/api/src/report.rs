@@ -108,6 +108,15 @@ pub enum ReportRequest {
     Terms(TermsRequest),
 }
 
+impl ReportRequest {
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        match self {
+            Self::Explain(asked) => asked.snapshot,
+            Self::Terms(asked) => asked.snapshot,
+        }
+    }
+}
+
 impl From<SyntaxBody> for Syntax {
     fn from(syntax: SyntaxBody) -> Self {
         match syntax {

@@ -139,6 +139,10 @@ async function readBox(query, collection, where, signal) {
   const typed = query.get("q");
   if (!typed) return { said: "With nothing in the box, every document that passes the filters is listed." };
   if (["meaning", "hybrid"].includes(query.get("read"))) {
+    // Only a search by the sentence shows that an older snapshot's vectors are of the present model.
+    if (query.has("snapshot") || query.has("drawn_at")) {
+      await post(collection, "search", { sentence: typed, filter: { or: [] }, ...where, skip_hidden: true }, signal);
+    }
     // The request keeps the vector, so that later pages and exports rank by the very same one.
     const { vectors } = await post(collection, "embed", { texts: [typed], as: "query" }, signal);
     const text = query.get("read") === "hybrid" ? typed : undefined;

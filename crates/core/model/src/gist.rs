@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use crate::{ADDITIONS, READING_GAP};
+
 /// A body is looked for no further than this, since that is done for each hit of a search.
 const MAX_HEADING_BYTES: usize = 64 << 10;
 /// The headers that say nothing of what a message is about.
@@ -43,7 +45,7 @@ impl Gist {
     /// The gist is cut to `max_characters`.
     pub fn of(original: &str, max_characters: usize) -> Self {
         let mut gist = Self { text: String::new(), stretches: Vec::new() };
-        let mut rest = original.trim();
+        let mut rest = without_other_readings(original).trim();
         // No character has more than four bytes.
         while !rest.is_empty() && gist.text.len() / 4 < max_characters {
             let block = Block::at(rest);
@@ -92,6 +94,12 @@ impl Gist {
         }
         self.text.push_str(part);
     }
+}
+
+/// The other readings of a page say the same again, so a model would only be paid for copies.
+fn without_other_readings(text: &str) -> &str {
+    let gap = text.find(ADDITIONS).and_then(|start| Some(start + text[start..].find(&*READING_GAP)?));
+    gap.map_or(text, |gap| text[..gap].strip_suffix(ADDITIONS).unwrap_or(&text[..gap]))
 }
 
 /// Where the text begins after any blanks, and after a message's headers if something follows those.
@@ -298,6 +306,7 @@ mod tests {
             assert_eq!(Gist::of(text, 100).text(), text);
         }
         assert_eq!(Gist::of(" café au lait", 4).text(), "café");
+        assert_eq!(Gist::of(&format!("fee1{ADDITIONS}{}fee", *READING_GAP), 100).text(), "fee1");
     }
 
     #[test]

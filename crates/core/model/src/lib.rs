@@ -91,7 +91,7 @@ pub use late::{Dated, Lives, LivesQuery, Sent};
 pub use like::Like;
 pub use mail::{
     ADDITIONS, Clue, Envelope, MailId, MailMessage, MailObjection, MailSummary, PurgedMail, PurgedMailQuery,
-    Remainder, is_message_id, names_custodian,
+    READING_GAP, Remainder, is_message_id, names_custodian,
 };
 pub use passage::{BestPassage, Passage};
 pub use past::PastQuery;

@@ -1,6 +1,7 @@
 //! The ids of imported mail, and what is left to know a copy by once such mail has been purged.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +10,9 @@ use crate::{AttributeKind, Date, DocId, Document, ErasedScope, Filter, Kin, Sche
 /// In a text of mail, this comes before all that release 0.9.0 didn't read. An [`Envelope`] counts only what is before it, so
 /// that it is the same whichever release has read the message. What a later one learns to read belongs after it too.
 pub const ADDITIONS: &str = "\n\n⁂\n";
+/// This line comes before each other reading of a page among the additions. Positions run on through a text, so its hundred
+/// words, which nobody searches for, keep a phrase or a distance from reaching from one reading into the next.
+pub static READING_GAP: LazyLock<String> = LazyLock::new(|| ["ǂ"; 100].join(" ") + "\n");
 /// No line of a message may be longer. Every member of a family gets a copy of the thread's name, so it needs a bound.
 const MAX_ID_BYTES: usize = 998;
 const ID_HEADER: &str = "Message-ID:";

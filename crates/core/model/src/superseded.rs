@@ -8,22 +8,28 @@ use serde::{Deserialize, Serialize};
 use crate::{Digest, Document, ErasedScope, Value};
 
 /// How the names of attributes end that hold a part of what a document says, as its text does.
-const CONTENT: [&str; 12] = [
+const CONTENT: [&str; 18] = [
     "subject",
     "subjectline",
+    "subjecttitle",
     "title",
+    "attachmentname",
     "filename",
+    "filepath",
     "from",
     "to",
+    "sentto",
+    "sentfrom",
     "cc",
     "bcc",
     "author",
+    "authors",
     "sender",
     "recipient",
     "recipients",
 ];
 /// What load files put before those. With other words, as in `produced_to`, it is coding. A longer word comes before its beginning.
-const PREFIXES: [&str; 12] = [
+const PREFIXES: [&str; 13] = [
     "email",
     "eml",
     "mail",
@@ -36,6 +42,7 @@ const PREFIXES: [&str; 12] = [
     "orig",
     "native",
     "attachment",
+    "unified",
 ];
 
 /// Sums up the versions of an id before its last one.

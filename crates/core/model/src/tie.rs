@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{DocId, Document, Kin, Schema};
 
+/// What vendors write for a document that has no parent, in letters alone.
+const NO_PARENT: &str = "n na nan nat nil no none null false blank empty unknown root top self parent noparent standalone";
+
 /// A family whose members may be attached to some document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tie {
@@ -26,9 +29,14 @@ impl Tie {
         attribute.to_ascii_lowercase().contains("parent")
     }
 
-    /// Vendors write the likes of `0` and `N/A` for a document that has no family.
-    pub fn is_placeholder(value: &str) -> bool {
-        !value.bytes().any(|it| (b'1'..=b'9').contains(&it))
+    /// Vendors write the likes of `0` and `N/A` for a document that has no family. Any word may stand for a kind of
+    /// family, but most words for a parent are its id.
+    pub fn is_placeholder(attribute: &str, value: &str) -> bool {
+        let may_be_id = || {
+            let letters = String::from_iter(value.chars().filter(|it| it.is_alphabetic())).to_lowercase();
+            !letters.is_empty() && NO_PARENT.split(' ').all(|it| it != letters)
+        };
+        !(value.bytes().any(|it| (b'1'..=b'9').contains(&it)) || Self::names_parent(attribute) && may_be_id())
     }
 
     /// A document with a family of another name is no namesake, since families may be numbered apart from documents.
@@ -36,7 +44,7 @@ impl Tie {
         let id = document.id.as_str();
         schema.attributes.keys().filter(|name| Kin::is_of_family(name)).map(move |name| {
             let own = match document.attributes.get(name).and_then(|it| Kin::kept_words(name, it).first()) {
-                Some(own) if !Self::names_parent(name) && !Self::is_placeholder(own) => own,
+                Some(own) if !Self::names_parent(name) && !Self::is_placeholder(name, own) => own,
                 _ => id,
             };
             Self { family: Kin::of(name, own), is_namesake: own == id }

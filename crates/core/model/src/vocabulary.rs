@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use regex_lite::Regex;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{AttributeKind, Schema, Value};
+use crate::{AttributeKind, Kin, Schema, Tie, Value};
 
 #[derive(Deserialize)]
 struct Words {
@@ -151,6 +151,14 @@ pub fn is_family(name: &str, schema: &Schema) -> bool {
 /// Likewise of a list, as one cell with a semicolon makes of a column. A document is in the family of each of its values.
 pub fn lists_families(name: &str, schema: &Schema) -> bool {
     schema.attributes.get(name) == Some(&AttributeKind::Keywords) && has_trait(name, "family")
+}
+
+/// Whether it names a document's parent, and nothing else ties a family. A chain of parents costs a round for each level.
+pub fn stands_in_for_family(name: &str, schema: &Schema) -> bool {
+    schema.attributes.get(name) == Some(&AttributeKind::Keyword)
+        && Kin::is_of_family(name)
+        && Tie::names_parent(name)
+        && !schema.attributes.keys().any(|it| is_family(it, schema) || lists_families(it, schema))
 }
 
 /// Whether the document with this id belongs to a family that is named after it, if there is one. It does if it has no

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use html5ever::tendril::StrTendril;
 use html5ever::tokenizer::states::RawKind;
 use html5ever::tokenizer::{BufferQueue, Tag, TagKind, Token, TokenSink, TokenSinkResult, Tokenizer};
-use tideline_model::ADDITIONS;
+use tideline_model::{ADDITIONS, READING_GAP};
 
 use super::charset::{self, Text};
 use super::redlines::Redlines;
@@ -35,12 +35,16 @@ pub fn text_of(bytes: &[u8], label: Option<&str>) -> Text {
     let mut page = read(&html.text, Page::default());
     let (mut asides, mut fields) = (page.descriptions, page.fields);
     let mut readings = page.redlines.readings(&page.text);
+    let mut of_comments = Vec::new();
     for html in &page.comments {
         let comment = read(html, Page { hides_xml: true, ..Page::default() });
-        readings.extend(comment.redlines.readings(&comment.text));
+        of_comments.extend(comment.redlines.readings(&comment.text));
         fields.extend(comment.fields);
         asides.extend([comment.text].into_iter().chain(comment.descriptions).chain(comment.comments));
     }
+    // A gap for each of many short comments would be many times their size.
+    readings.extend((!of_comments.is_empty()).then(|| of_comments.join("\n")));
+    let readings = Vec::from_iter(readings.iter().map(|it| READING_GAP.clone() + it.trim()));
     // Most of them only repeat the page, or each other.
     let mut known: HashSet<&str> =
         if asides.len() + fields.len() == 0 { HashSet::new() } else { words(&page.text).collect() };
@@ -48,7 +52,7 @@ pub fn text_of(bytes: &[u8], label: Option<&str>) -> Text {
     let [asides, fields] =
         [&asides, &fields].map(|all| Vec::from_iter(all.iter().map(|it| it.trim()).filter(|&it| is_new(it))));
     page.text.extend(asides.into_iter().flat_map(|it| ["\n", it]));
-    let additions = Vec::from_iter(fields.into_iter().chain(readings.iter().map(|it| it.trim())));
+    let additions = Vec::from_iter(fields.into_iter().chain(readings.iter().map(String::as_str)));
     if !additions.is_empty() {
         page.text.extend([ADDITIONS, &additions.join("\n")]);
     }

@@ -1,6 +1,6 @@
 //! Gives the other readings of a page where struck, inserted, raised or hidden text touches other text.
 //!
-//! Such an edge may lie between two words, or within one, as in `<del>un</del>lawful`. So the passage around it is repeated as it
+//! Such an edge may lie between two words, or within one, as in `<del>un</del>lawful`. So the page is repeated as it
 //! reads after the changes, as it read before them, and with its words parted at each edge. Phrases are then found in any of them.
 
 use std::ops::Range;
@@ -10,8 +10,9 @@ use html5ever::tokenizer::{Tag, TagKind};
 
 /// Elements within so many others that set text apart are not noticed.
 const MAX_OPEN: usize = 64;
-/// How much is repeated on either side of such a word. It is about 80 words of English.
-const CONTEXT_BYTES: usize = 500;
+/// How much is repeated on either side of such a word. A word at the edge lacks its neighbours, so this is enough for the whole of
+/// nearly any page. Without a bound, one footnote could make a long text too large to be stored.
+const CONTEXT_BYTES: usize = 1 << 20;
 const WITHOUT_END: &str = "area base br col embed hr img input link meta source wbr";
 
 const STRUCK: u8 = 1;
@@ -180,6 +181,8 @@ fn look_of(tag: &Tag) -> u8 {
 
 #[cfg(test)]
 mod tests {
+    use tideline_model::READING_GAP;
+
     use crate::read::html::text_of;
 
     #[test]
@@ -208,7 +211,7 @@ mod tests {
             ("<pre>a   <del></del><s></pre>é</s>é", "a éé ⁂ a é a é é"),
         ];
         for (html, expected) in cases {
-            let text = text_of(html.as_bytes(), Some("utf-8")).text;
+            let text = text_of(html.as_bytes(), Some("utf-8")).text.replace(&*READING_GAP, "");
             assert_eq!(Vec::from_iter(text.split_whitespace()).join(" "), expected, "{html}");
         }
     }

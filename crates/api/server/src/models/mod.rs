@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use self::coverage::Unfinished;
 pub use self::endpoint::ModelEndpoint;
 use self::endpoint::{Endpoint, Fault};
+pub use self::old_vectors::Occasion;
 use self::old_vectors::OldVectors;
 use self::run::{Embedded, Reading, Run};
 use self::sameness::{Probes, Purpose, require_same};
@@ -62,6 +63,7 @@ impl EmbeddingModels {
         &self,
         node: &Node,
         collections: &[&Collection],
+        occasion: Occasion,
         texts: &[String],
         role: TextRole,
     ) -> Result<Vec<Vec<f32>>> {
@@ -72,15 +74,16 @@ impl EmbeddingModels {
         for collection in collections {
             require_same(node, collection, &sketch, Purpose::Ask).await?;
             if matches!(role, TextRole::Query) {
-                self.old_vectors.require_none(node, collection, "a search by meaning").await?;
+                self.old_vectors.require_none(node, collection, occasion, "a search by meaning").await?;
             }
         }
         Ok(vectors)
     }
 
     /// A load that replaces a document keeps its vector. An old model's would then pass for the new one's.
-    pub async fn check_overlay(&self, node: &Node, collection: &Collection) -> Result<()> {
-        self.old_vectors.require_none(node, collection, "a load with `replace` but without `reembed`").await
+    pub async fn check_overlay(&self, node: &Node, collection: &Collection, sees_all: bool) -> Result<()> {
+        let refused = "a load with `replace` but without `reembed`";
+        self.old_vectors.require_none(node, collection, Occasion { sees_all, snapshot: None }, refused).await
     }
 
     /// Returns one vector for each text, from the schema's model. It fails unless they have the schema's dimensions.

@@ -65,7 +65,7 @@ pub async fn search_all(
     let caller = caller.for_searches(searches.iter().map(|search| &search.scope))?;
     let sentences = sentences_of(&mut searches)?;
     if !sentences.is_empty() {
-        deadline = embed_sentences(&app, &caller, &name, sentences, deadline).await?;
+        deadline = embed_sentences(&app, &caller, &name, snapshot, sentences, deadline).await?;
     }
     let request_id = request_id.map(|id| caller.scoped(&id));
     let mut options = Options {

@@ -173,7 +173,7 @@ pub async fn patch(
             Parsed::Ready(ready) => *ready,
             Parsed::WithSentences(mut request) => {
                 let deadline = KeyWait::default().deadline(None);
-                embed_sentences(&app, &caller, &name, request.filter.sentences()?, deadline).await?;
+                embed_sentences(&app, &caller, &name, None, request.filter.sentences()?, deadline).await?;
                 request.into_parts(caller.forced_filter())?
             }
         };

@@ -6,7 +6,7 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{EmbedRequest, EmbedResponse, Sentence, TextRole, Vector, parse};
-use tideline_model::Result;
+use tideline_model::{Result, Snapshot};
 use tideline_scheduler::{Phase, timed};
 use tideline_state::ClusterState;
 
@@ -14,6 +14,7 @@ use super::Shared;
 use crate::App;
 use crate::auth::{Caller, Deadline};
 use crate::extract::Path;
+use crate::models::Occasion;
 use crate::reply::{HandlerResult, json};
 
 /// Embed texts
@@ -30,7 +31,7 @@ pub async fn embed(
 ) -> HandlerResult {
     let (EmbedRequest { texts, role }, _share) = app.other_bodies.read(body, parse).await?;
     let cluster_state = app.node.log.read_index().await?;
-    let (model, vectors) = embed_for(&app, &caller, &cluster_state, &[&name], &texts, role).await?;
+    let (model, vectors) = embed_for(&app, &caller, &cluster_state, (&[&name], None), &texts, role).await?;
     Ok(json(&EmbedResponse { model, vectors: vectors.into_iter().map(Vector::Packed).collect() }))
 }
 
@@ -46,10 +47,11 @@ pub async fn embed_sentences(
     app: &App,
     caller: &Caller,
     collection: &str,
+    snapshot: Option<Snapshot>,
     sentences: Vec<Sentence<'_>>,
     deadline: Deadline,
 ) -> Result<Deadline> {
-    embed_sentences_for_all(app, caller, &[collection], sentences, deadline).await
+    embed_sentences_for_all(app, caller, &[collection], snapshot, sentences, deadline).await
 }
 
 /// The same, for collections that share a model.
@@ -57,6 +59,7 @@ pub async fn embed_sentences_for_all(
     app: &App,
     caller: &Caller,
     collections: &[&str],
+    snapshot: Option<Snapshot>,
     mut sentences: Vec<Sentence<'_>>,
     deadline: Deadline,
 ) -> Result<Deadline> {
@@ -66,7 +69,7 @@ pub async fn embed_sentences_for_all(
         let next = Vec::from_iter(sentences.drain(..sentences.len().min(EmbedRequest::MAX_TEXTS)));
         let texts = Vec::from_iter(next.iter().map(|sentence| sentence.text().to_owned()));
         let (_, vectors) =
-            embed_for(app, caller, &cluster_state, collections, &texts, TextRole::Query).await?;
+            embed_for(app, caller, &cluster_state, (collections, snapshot), &texts, TextRole::Query).await?;
         next.into_iter().zip(vectors).for_each(|(sentence, vector)| sentence.replace_by(vector));
     }
     Ok(deadline.postponed_by(began.elapsed()))
@@ -78,13 +81,14 @@ async fn embed_for(
     app: &App,
     caller: &Caller,
     cluster_state: &ClusterState,
-    collections: &[&str],
+    (collections, snapshot): (&[&str], Option<Snapshot>),
     texts: &[String],
     role: TextRole,
 ) -> Result<(String, Vec<Vec<f32>>)> {
     caller.is_valid_in(app, cluster_state)?;
+    let occasion = Occasion { sees_all: collections.iter().all(|name| caller.sees_all_of(name)), snapshot };
     let collections = collections.iter().map(|name| Ok(&**cluster_state.collection(name)?));
     let collections = collections.collect::<Result<Vec<_>>>()?;
-    let vectors = timed(Phase::Embed, app.models.embed_for(&app.node, &collections, texts, role)).await?;
+    let vectors = timed(Phase::Embed, app.models.embed_for(&app.node, &collections, occasion, texts, role)).await?;
     Ok((collections[0].schema.model.clone().unwrap_or_default(), vectors))
 }

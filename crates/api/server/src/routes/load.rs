@@ -102,6 +102,7 @@ fn read(json: &[u8]) -> Result<(Load, Manner, Option<String>)> {
         mail: mail.map(|messages| messages.into_iter().map(|(id, it)| (id, it.into())).collect()),
         embeds: embed.unwrap_or(true),
         reembeds: reembed,
+        takes_new_model: new_model,
     };
     Ok((load, Manner { is_dry_run: dry_run, takes_new_model: new_model }, idempotency_key))
 }
@@ -124,7 +125,7 @@ async fn carry_out(
         let prepared = async {
             let mut plan = loader.plan().await?;
             if replaces && !loader.reembeds() {
-                app.models.check_overlay(&app.node, loader.collection()).await?;
+                app.models.check_overlay(&app.node, loader.collection(), caller.confinement().is_none()).await?;
             }
             if loader.embeds() {
                 // Other writes must not wait for the model.

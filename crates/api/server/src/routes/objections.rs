@@ -15,7 +15,7 @@ use tideline_model::objections::{
     keeps_back, negations_in,
 };
 use tideline_model::vocabulary::{
-    families_named_after, flag, is_bare_number, is_family, lists_families, texts,
+    families_named_after, flag, is_bare_number, is_family, lists_families, stands_in_for_family, texts,
 };
 use tideline_model::{
     AccessFilter, AttributeKind, DocId, Error, Filter, Grant, Hit, Kin, Result, Schema, Scope, Value, Version,
@@ -107,11 +107,7 @@ impl Question {
             Filter::Related(related) => Some(related.by.clone()),
             _ => None,
         });
-        let named = schema
-            .attributes
-            .keys()
-            .filter(|name| is_family(name, schema) || lists_families(name, schema))
-            .cloned();
+        let named = schema.attributes.keys().filter(|name| is_family(name, schema) || lists_families(name, schema) || stands_in_for_family(name, schema)).cloned();
         let families =
             named.chain(request.families).chain(brought).filter(|it| !request.not_families.contains(it));
         let mut tested = grant.access_filter.iter().flat_map(|it| it.filter().own_attributes());

@@ -144,7 +144,7 @@ pub async fn search(
         Parsed::WithSentences(mut request) => {
             let deadline = waited.deadline(check_timeout(request.timeout_ms)?);
             let deadline =
-                Box::pin(embed_sentences(&app, &caller, &name, request.sentences()?, deadline)).await?;
+                Box::pin(embed_sentences(&app, &caller, &name, request.snapshot, request.sentences()?, deadline)).await?;
             (deadline, SearchParts::of(*request, &caller)?)
         }
     };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_client::{PatchRequest, Secret};
-use tideline_model::{AttributeKind, Change, Edit, Operation, Patch, Schema, Value, Write};
+use tideline_model::{AttributeKind, Change, Edit, Operation, Patch, Schema, Tie, Kin, Value, Write};
 
 use super::Remote;
 use super::condition::attribute;
@@ -54,6 +54,12 @@ pub async fn run(Arguments { collection, ids, edit, scope, families, connection 
     let values = scope.values(&remote, Absent::Refuse)?;
     let listing = scope.request(&values).await?;
     families.check(&values).await?;
+    if let Some(by) = families.by.as_ref().filter(|it| Kin::is_of_family(it) && Tie::names_parent(it)) {
+        bail!(
+            "--families {by}: only siblings share a parent, so the patch would miss the rest of their family. Give an attribute \
+             that the whole family shares, such as begattach, or choose siblings with --where {by}=ID"
+        );
+    }
     // With an idempotency key, the patch takes effect only once however often it is retried.
     let key = &Secret::generate().hash().to_string();
     let name = &remote.name;

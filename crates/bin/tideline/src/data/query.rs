@@ -185,12 +185,13 @@ impl FilterArguments {
     }
 }
 
-/// It is asked of one collection. Only a search by the sentence shows that the model is still that of any others.
+/// It is asked of one collection. Only a search by the sentence shows that the model is still that of any others,
+/// or of an older snapshot.
 async fn vector_of(sentence: String, values: &Values<'_>) -> Result<Option<Vector>> {
-    if values.remote.several.is_some() {
+    if values.remote.several.is_some() || values.snapshot.is_some() {
         let (sentence, filter) = (Some(sentence.clone()), Some(FilterBody::Or(Vec::new())));
-        let scope = values.scope.clone();
-        values.remote.search(&SearchRequest { sentence, filter, scope, ..Default::default() }).await?;
+        let (scope, snapshot) = (values.scope.clone(), values.snapshot);
+        values.remote.search(&SearchRequest { sentence, filter, scope, snapshot, ..Default::default() }).await?;
     }
     Ok(values.remote.embed(vec![sentence], TextRole::Query).await?.pop())
 }

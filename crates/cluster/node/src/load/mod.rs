@@ -76,6 +76,8 @@ pub struct Load {
     pub embeds: bool,
     /// Whether a document with a text loses the vectors that its record doesn't give, so that it is embedded again.
     pub reembeds: bool,
+    /// Whether the endpoint's present model is to become the collection's.
+    pub takes_new_model: bool,
 }
 
 /// One document of a load, as far as the input describes it.
@@ -517,11 +519,17 @@ impl<'a> Loader<'a> {
         };
         let places = (0..plan.verdicts.len()).filter(is_due).filter(|&it| self.affirmed.insert(it));
         let ids = Vec::from_iter(places.map(|place| plan.verdicts[place].0.clone()));
+        if !ids.is_empty() && let Some(name) = self.target.key() {
+            let key = IdempotencyKey::for_request(&name, self.request);
+            // A copy of a load that has taken effect has none itself.
+            if self.node.replication.writer.first_answer(self.target.collection, key).await.is_some() { return Ok(true); }
+        }
         Ok(ids.is_empty() || self.node.affirm(self.collection.id, ids, plan.snapshot).await?)
     }
 
     async fn commit_without_key(&self, mut plan: LoadPlan) -> Result<Loaded> {
-        if !plan.documents.is_empty() {
+        // After an affirmation even an empty write is made, whose snapshot dates a later write behind that.
+        if !plan.documents.is_empty() || !self.affirmed.is_empty() {
             plan.snapshot = self.write(&mut plan, None).await?;
         }
         plan.into_answer()
@@ -703,8 +711,8 @@ impl<'a> Loader<'a> {
             true => Cow::Owned(Record { has_text: false, ..record.clone() }),
             false => Cow::Borrowed(record),
         };
-        let (is_same, has_other_content) =
-            (differences.is_empty(), differences.iter().any(|it| Superseded::is_content(it)));
+        let says = |field: &String| Superseded::is_content(field) || ["vector", "passages"].contains(&&**field);
+        let (is_same, has_other_content) = (differences.is_empty(), differences.iter().any(says));
         let differs = |name: &&String| record.document.attributes.get(*name) != stored.attributes.get(*name);
         let overruled = outdated.iter().filter(|name| load.replaces && differs(name));
         let mut overruled = Vec::from_iter(overruled.map(|name| format!("attributes.{name}")));
@@ -730,6 +738,15 @@ impl<'a> Loader<'a> {
         if is_written && is_deleted && self.has_changed_its_model()? {
             // Only live documents have been embedded anew, so these may be of the model before.
             (stored.vector, stored.passages) = Default::default();
+        }
+        let keeps_vector = stored.vectors().next().is_some()
+            && record.document.vectors().next().is_none()
+            && stored.text.trim().is_empty()
+            && (!record.has_text || record.document.text == stored.text);
+        if is_written && load.reembeds && keeps_vector && (load.takes_new_model || self.has_changed_its_model()?) {
+            // In a new version, the old model's vector would pass for the new one's.
+            let reason = "it has no text to embed anew, so its record must give a vector".to_owned();
+            return Ok(Judgement::plain(LoadOutcome::Unembedded(reason), None));
         }
         let document = is_written.then(|| load.merged(record, stored, &outdated, self.schema()));
         let refills = refills && is_written && follows_purge.is_none();

@@ -7,12 +7,14 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{
-    Clue, DocId, Document, ErasedScope, Filter, Kin, MailId, MailMessage, MailObjection, PurgedMail,
+    AttributeKind, Include, Ranking, Search, Clue, DocId, Document, ErasedScope, Filter, Kin, MailId, MailMessage, MailObjection, PurgedMail,
     PurgedMailQuery, Remainder, Result, Schema, Tie, Value, Version,
 };
+use tideline_search::Options;
 use tideline_state::{ClusterState, Collection};
 
 use super::from_version_7;
+use super::holders::{MOST_HOLDERS, MOST_LOOKUPS};
 use crate::Node;
 
 /// A new record of mail.
@@ -98,6 +100,7 @@ impl Purges {
         purges =
             ask(purges, PurgedMailQuery { kin, stored: Some(forms), ..PurgedMailQuery::default() }).await?;
         purges.tie_purged_forms(&collection.schema);
+        Box::pin(purges.tie_descendants(node, collection)).await?;
         let forms = purges.stored.values().flatten().chain(purges.by_kin.values().flatten().map(|it| &it.id));
         let beginnings = BTreeSet::from_iter(forms.filter_map(beginning));
         let kin = BTreeSet::from_iter(purges.ties.values().flatten().map(|it| it.0.family));
@@ -144,6 +147,39 @@ impl Purges {
                 self.ties.entry(kin).or_default().extend(ties);
             }
         }
+    }
+
+    /// A purged file names only its own parent, which may be an archive that is attached to a form. So each stored document below a
+    /// form gives that form its own tie too.
+    async fn tie_descendants(&mut self, node: &Node, collection: &Collection) -> Result<()> {
+        let names_parent = |name: &str| Kin::is_of_family(name) && Tie::names_parent(name);
+        let parents = collection.schema.attributes.iter().filter(|it| *it.1 == AttributeKind::Keyword && names_parent(it.0));
+        for (by, _) in parents {
+            let mut above = BTreeMap::<Value, BTreeMap<Kin, PurgedMail>>::new();
+            for (&kin, (_, form)) in self.ties.iter().flat_map(|(kin, all)| all.iter().map(move |it| (kin, it))) {
+                above.entry(Value::Keyword(form.id.as_str().to_owned())).or_default().insert(kin, form.clone());
+            }
+            let mut met = BTreeSet::new();
+            for _ in 0..MOST_HOLDERS {
+                above.retain(|id, _| met.len() < Search::MAX_K as usize && met.insert(id.clone()));
+                if above.is_empty() {
+                    break;
+                }
+                let filter = Some(Filter::In { attribute: by.clone(), values: above.keys().cloned().collect() });
+                let include = Include { attributes: true, ..Include::default() };
+                let search = Search { filter, include, ..Search::top(MOST_LOOKUPS as u32, Ranking::Listing) };
+                let found = node.searcher.search(&collection.name, search, Options::default()).await?;
+                let mut below = BTreeMap::new();
+                for child in found.hits.into_iter().filter_map(|it| it.document) {
+                    let forms = child.attributes.get(by).and_then(|it| above.get(it)).cloned().unwrap_or_default();
+                    let tie = Tie { family: Kin::of(by, child.id.as_str()), is_namesake: true };
+                    forms.iter().for_each(|(kin, form)| self.ties.entry(*kin).or_default().push((tie, form.clone())));
+                    below.insert(Value::Keyword(child.id.as_str().to_owned()), forms);
+                }
+                above = below;
+            }
+        }
+        Ok(())
     }
 
     /// Asks which of the attachments that may be purged ones are stored beside those. A logo may be in a million other families.
@@ -225,11 +261,12 @@ impl Purges {
         let after = |form: MailId<'a>| {
             self.members(form).filter(move |it| (it.0.part.len(), it.0.part) > (form.part.len(), form.part))
         };
-        let ties = sought.into_iter().filter_map(|kin| self.ties.get(&kin)).flatten();
+        let ties = Vec::from_iter(sought.into_iter().filter_map(|kin| self.ties.get(&kin)).flatten());
         // Another id of the very same family is another attachment.
         let is_own =
             |tie: &Tie| Tie::families_of(suspect.document).any(|it| Kin::of(it.0, it.1) == tie.family);
-        let tied = ties.filter(move |it| !is_own(&it.0)).flat_map(|(tie, form)| {
+        let own = BTreeSet::from_iter(ties.iter().filter(|it| is_own(&it.0)).map(|it| &it.1.id));
+        let tied = ties.into_iter().filter(move |it| !own.contains(&it.1.id)).flat_map(|(tie, form)| {
             let members = self.by_kin.get(&tie.family).into_iter().flatten();
             members.filter(|it| tie.holds(&form.id, &it.id) && (tie.is_namesake || it.scope == form.scope))
         });

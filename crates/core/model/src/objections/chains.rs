@@ -11,14 +11,14 @@ use crate::Tie;
 pub(super) struct Chains(BTreeMap<ScopedFamily, BTreeSet<ScopedFamily>>);
 
 impl Sightings {
-    /// Each family of its parent, with that of its own children. A document that no snapshot shows joins those that it had.
+    /// Each family of its parent, with that of its own children. A document that no snapshot shows with a parent, as a
+    /// slip sheet may lack one, joins those that it had.
     pub fn links(&self) -> impl Iterator<Item = (&Family, Family)> {
-        let is_shown = self.all.iter().any(|it| it.when == When::Shown);
+        let is_parent = |(by, parent): &Family| Tie::names_parent(by) && parent != self.id.as_str();
+        let is_shown = self.all.iter().any(|it| it.when == When::Shown && it.families.iter().any(is_parent));
         let counting =
             self.all.iter().filter(move |it| it.when == if is_shown { When::Shown } else { When::Earlier });
-        let above = counting.flat_map(|it| &it.families).filter(|(by, parent)| {
-            Tie::names_parent(by) && !Tie::is_placeholder(parent) && parent != self.id.as_str()
-        });
+        let above = counting.flat_map(|it| &it.families).filter(move |it| is_parent(it) && !Tie::is_placeholder(&it.0, &it.1));
         above.map(|family| (family, (family.0.clone(), self.id.as_str().to_owned())))
     }
 }

@@ -224,9 +224,20 @@ impl Hearing {
                 let fate =
                     Fate { end: Some(purges.get(&id).copied().unwrap_or(Snapshot(0))), ..Fate::default() };
                 self.accuse(self.unknown_relative(&family), (inquiry, &family), &fate, &id).await?;
+            } else if Tie::names_parent(&family.0) && !Tie::is_placeholder(&family.0, &family.1) && family.1 != id.as_str() {
+                // It objects to nothing, but its children still belong to its parent.
+                let own = (family.0.clone(), id.as_str().to_owned());
+                self.join(inquiry, [family, own]).await?;
             }
         }
         if inquiry.is_presumed { Ok(()) } else { self.hear_untraced(inquiry, untraced) }
+    }
+
+    async fn join(&mut self, inquiry: &Inquiry, families: [Family; 2]) -> Result<()> {
+        let [above, own] = families.map(|family| ScopedFamily { scope: inquiry.scope.clone(), family });
+        let bytes = 4 * (above.bytes() + own.bytes());
+        self.pace.spend(2 * ENTRY_EFFORT).await;
+        self.held.add(usize::from(self.chains.join(above, own)) * bytes)
     }
 
     /// A relative whose marks can't be seen counts as marked.
@@ -255,11 +266,7 @@ impl Hearing {
         let is_sought = |(by, family): &Family| inquiry.sought.get(by).is_some_and(|it| it.contains(family));
         let links = Vec::from_iter(member.links().filter(|it| is_sought(it.0) || is_sought(&it.1)));
         for (above, own) in links {
-            let [above, own] =
-                [above.clone(), own].map(|family| ScopedFamily { scope: inquiry.scope.clone(), family });
-            let bytes = 4 * (above.bytes() + own.bytes());
-            self.pace.spend(2 * ENTRY_EFFORT).await;
-            self.held.add(usize::from(self.chains.join(above, own)) * bytes)?;
+            self.join(inquiry, [above.clone(), own]).await?;
         }
         let Sightings { id, all, is_hidden_since, .. } = member;
         let shown = all.iter().filter(|it| it.when == When::Shown).flat_map(|it| &it.families);
@@ -408,7 +415,10 @@ impl Hearing {
         let mut far = BTreeMap::<_, (Ground, BTreeSet<DocId>)>::new();
         for ((ground, tie, fate), holders) in against {
             self.pace.spend(ENTRY_EFFORT * holders.len()).await;
-            if let Some(&head) = heads.get(&tie).filter(|_| fate.carried_to.is_empty()) {
+            // The next version stands in for this one, unless it has taken its family to another scope.
+            let next = &fate.carried_to;
+            let has_moved = !next.contains(&tie) && next.iter().any(|it| it.family == tie.family);
+            if let Some(&head) = heads.get(&tie).filter(|_| next.is_empty() || has_moved) {
                 far.entry((ground.kind(), head)).or_insert((ground, BTreeSet::new())).1.extend(holders);
             }
         }

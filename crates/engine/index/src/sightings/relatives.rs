@@ -67,7 +67,7 @@ fn members_of(by: &str, families: &BTreeSet<String>) -> [Filter; 3] {
 
 /// A filter for the members that have a parent, and so may lead to another family.
 fn links_of(by: &str, families: &BTreeSet<String>) -> Filter {
-    let families = families.iter().filter(|it| !Tie::is_placeholder(it)).cloned().collect();
+    let families = families.iter().filter(|it| !Tie::is_placeholder(by, it)).cloned().collect();
     Filter::And(vec![Filter::Exists(by.to_owned()), Filter::Or(members_of(by, &families).into())])
 }
 

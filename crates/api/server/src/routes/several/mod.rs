@@ -64,7 +64,7 @@ pub async fn search_several(
     if !request.sentences()?.is_empty() {
         let names = Vec::from_iter(several.collections.iter().map(|it| &*it.name));
         deadline =
-            Box::pin(embed_sentences_for_all(&app, &caller, &names, request.sentences()?, deadline)).await?;
+            Box::pin(embed_sentences_for_all(&app, &caller, &names, request.snapshot, request.sentences()?, deadline)).await?;
     }
     let (recorded, is_watched, validator) = (request.essentials(), request.watch, several.clone());
     let validate = move || {

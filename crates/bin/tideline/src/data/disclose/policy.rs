@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tideline_api::{ObjectionsRequest, Receipt};
 use tideline_model::objections::Named;
 use tideline_model::scope_chain::{ScopeChains, ScopeId};
+use tideline_model::vocabulary::stands_in_for_family;
 use tideline_model::{Filter, Schema, Scope};
 use tideline_verify::package::Policy;
 
@@ -71,8 +72,9 @@ impl PolicyArguments {
         }
         let mut waived = self.waivers.waivers(&conditions, schema)?;
         waived.alone = conditions.iter().map(Condition::filter).collect::<Result<_>>()?;
+        let parents = schema.attributes.keys().filter(|it| stands_in_for_family(it, schema)).cloned();
         let families =
-            BTreeSet::from_iter(family_attributes(schema).chain(exclusions.families.iter().cloned()));
+            BTreeSet::from_iter(family_attributes(schema).chain(parents).chain(exclusions.families.iter().cloned()));
         let (filter, unrelated) = (Filter::Or(filters), Named(waived.unrelated.clone()));
         let question = ObjectionsRequest {
             scope: values.scope,

@@ -38,7 +38,7 @@ impl Families {
         if record.mail_origin.is_some() {
             return;
         }
-        let named = Tie::families_of(document).filter(|it| !Tie::is_placeholder(it.1));
+        let named = Tie::families_of(document).filter(|it| !Tie::is_placeholder(it.0, it.1));
         let named = named.min_by_key(|it| Tie::names_parent(it.0));
         let exported = MailId::parse(document.id.as_str()).map(|it| it.message);
         let family = key_of(exported.or(named.map(|it| it.1)).unwrap_or(document.id.as_str()));

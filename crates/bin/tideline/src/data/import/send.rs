@@ -44,6 +44,8 @@ pub struct Sender<'a> {
 struct Batch {
     records: Vec<Record>,
     bytes: usize,
+    /// Whether its last family goes on in the next. A run that resumed there would lack that family's messages.
+    is_cut: bool,
 }
 
 struct Sent {
@@ -51,6 +53,7 @@ struct Sent {
     /// The records that have no value for `cluster_by`.
     unscoped: BTreeSet<DocId>,
     last_number: u64,
+    is_cut: bool,
     /// Whether it is mail that isn't meant to replace anything.
     only_adds_mail: bool,
     loaded: JoinHandle<tideline_client::Result<Loaded>>,
@@ -177,7 +180,7 @@ impl<'a> Sender<'a> {
         Ok(())
     }
 
-    async fn send(&mut self, Batch { mut records, .. }: Batch, fields: &Fields) -> Result<()> {
+    async fn send(&mut self, Batch { mut records, is_cut, .. }: Batch, fields: &Fields) -> Result<()> {
         self.continue_family(&mut records).await?;
         let Some(last) = records.last() else { return Ok(()) };
         let last_number = records.iter().map(|it| it.number).max().unwrap_or(last.number);
@@ -196,12 +199,12 @@ impl<'a> Sender<'a> {
         let (places, documents) = bodies.map(|(body, place)| ((body.id.clone(), place), body)).unzip();
         let request = LoadRequest { documents, columns, mail, ..self.template.clone() };
         let loaded = tokio::spawn(load_all(self.remote.clone(), self.history.clone(), request));
-        self.in_flight.push_back(Sent { places, unscoped, last_number, only_adds_mail, loaded });
+        self.in_flight.push_back(Sent { places, unscoped, last_number, is_cut, only_adds_mail, loaded });
         Ok(())
     }
 
     async fn settle_oldest(&mut self) -> Result<()> {
-        let Sent { places, unscoped, last_number, only_adds_mail, loaded } =
+        let Sent { places, unscoped, last_number, is_cut, only_adds_mail, loaded } =
             self.in_flight.pop_front().expect("a batch is in flight");
         let Loaded { answers, snapshot, chain } =
             loaded.await?.with_context(|| format!("the batch that ends at record {last_number}"))?;
@@ -213,7 +216,7 @@ impl<'a> Sender<'a> {
                 self.first_named = 0;
             }
         }
-        if last_number < self.first_named {
+        if last_number < self.first_named && !is_cut {
             self.progress.advance(last_number, snapshot, chain)
         } else {
             Ok(())
@@ -289,8 +292,9 @@ impl Batch {
     fn split_off_family_of(&mut self, next: &Record) -> Self {
         let is_stranger = |it: &Record| it.family_key.is_none() || it.family_key != next.family_key;
         let start = self.records.iter().rposition(is_stranger).map_or(self.records.len(), |it| it + 1);
+        self.is_cut = !self.records.iter().any(is_stranger);
         let records = self.records.split_off(start);
-        Self { bytes: records.iter().map(|it| it.document.total_bytes()).sum(), records }
+        Self { bytes: records.iter().map(|it| it.document.total_bytes()).sum(), records, is_cut: false }
     }
 }
 

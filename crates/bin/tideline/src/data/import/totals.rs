@@ -107,8 +107,8 @@ impl Totals {
             "{}, named {}, left out for differing from the collection's documents. --replace writes them, and keeps \
              the attributes that the input has no column for. A record that would undo a reviewer's patch \
              is still left out: --ignore that column, or let it win with --override ATTRIBUTE and a key from which the \
-             document was never hidden. So is one with a text that its document had before, which may undo a redaction: \
-             leave the texts out, or give --override text",
+             document was never hidden. So is one with a text, subject, title, file name or person that its document \
+             had before, which may undo a redaction: leave that out, or give --override text, or --override with that attribute",
             counted(self.different, "record"),
             self.place()
         );
