@@ -56,12 +56,11 @@ The mix on the larger shards may have lost 3%. [A bulk load lost more](limits-on
 - `busy_voters_replace_a_slow_leader_at_their_first_try` took at most 428 ms of its 500 on 212 seeds with three voters. Five voters were not tried, and the one stall of a voter's log is still unexplained.
 - `more_documents_behind_filters` failed once on a crowded machine. One batch had 256 MB more reserved than usual, as a merge does, and the next had 28 MB too much on its heap. It now lets the node settle before each batch, with the same bounds. No second reader has seen that.
 - No second reader has seen the two tests that replace `a_busy_cluster_pauses_only_work_in_spare_time_and_that_still_ends`, the spare memory in the sweep of batches, or the last change to the model of ownership.
-- Second readers found three tests of loads narrower since `override` is needed for an earlier text: the resend from 0.8.0, the random loads of `test_import_keeps_tags.py`, and an upload in `test_sign_on.py`.
+- Second readers found three tests of loads narrower since `override` is needed for an earlier text: the resend from 0.8.0, the random loads of `test_import_keeps_tags.py`, and an upload in `test_sign_on.py`. Each has its first case again, beside the one with the flag. Two of those now end in `different`, and assert that the text stays: a record that could undo a redaction is left out before the older refusal is reached.
 
 ## Leads
 
 - A request that began at cluster version 7 may outlast a revocation at version 8.
 - One address's waiting connections closed another's idle ones, although places were free.
-- A document with a vector and no text keeps searches by meaning refused after a change of model, and the refusal names no id.
 - A whole restore can fail for an old drop that an earlier cluster signed.
 - A node of a mixed cluster once exited after a restart, and its log was lost.

@@ -115,7 +115,10 @@ def test_no_sentence_meets_the_old_models_vectors_in_an_old_snapshot(node, endpo
         use(None), use(now)
         with pytest.raises(tideline.Conflict, match="would compare two models"):
             use(then)
-    for words in ["search", "mail", "--meaning", sentence], ["export", "mail", "--similar", sentence, "--at-least=0.1", "-o", "out.csv"]:
+    for words in (
+        ["search", "mail", "--meaning", sentence],
+        ["export", "mail", "--similar", sentence, "--at-least=0.1", "-o", "out.csv"],
+    ):
         node.run(*words, f"--snapshot={now}")
         assert "would compare two models" in node.refuse(*words, f"--snapshot={then}")
     assert mail.search(vector=vector, snapshot=then).hits[0].id == "lunch"

@@ -8,7 +8,21 @@ from test_import_ordinary_files import Importer
 
 
 @pytest.mark.parametrize(
-    "column", ["Subject", "File Name", "Email Subject", "EmailSubject", "FileName", "Title", "Email From", "Unified Title", "Subject/Title", "Attachment Name", "File Path", "Authors"]
+    "column",
+    [
+        "Subject",
+        "File Name",
+        "Email Subject",
+        "EmailSubject",
+        "FileName",
+        "Title",
+        "Email From",
+        "Unified Title",
+        "Subject/Title",
+        "Attachment Name",
+        "File Path",
+        "Authors",
+    ],
 )
 @pytest.mark.parametrize("is_purged", [False, True], ids=["redaction", "slip sheet"])
 def test_a_volume_without_its_texts_brings_no_subject_back(cluster, column, is_purged):

@@ -48,7 +48,9 @@ def test_a_family_of_another_matter_has_nothing_but_its_number_in_common(cluster
     attributes = dict.fromkeys(["matter", "family_id", "message_id"], "keyword")
     cases = cluster.client().create_collection("numbered-anew", attributes=attributes, cluster_by="matter")
     row = {"matter": "a", "family_id": "F1"}
-    cases.write([row | {"id": "A1", "message_id": "<m1@x>"}, {"id": "B1", "matter": "b", "message_id": "<m1@x>"}])
+    cases.write(
+        [row | {"id": "A1", "message_id": "<m1@x>"}, {"id": "B1", "matter": "b", "message_id": "<m1@x>"}]
+    )
     cases.purge(["B1"])
     assert cases.upload([row | {"id": "B2", "matter": "b"}]).inserted == 1
 
@@ -63,8 +65,18 @@ def test_a_purged_attachment_stays_out_of_a_resumed_import(cluster, layout, is_s
         cluster.run("import", cases.name, volume("first.csv", layout, all[:1]), *KEN)
         cases.purge(["B001"])
     purge(cases, "annex")
-    with Proxy(cluster, lambda _, asked, answer: "invalid_request" if asked.get("dry_run") else answer) as proxy:
-        words = ["import", cases.name, volume("in.csv", layout, all), "--batch-size=1", *KEN, "--url", proxy.url]
+    with Proxy(
+        cluster, lambda _, asked, answer: "invalid_request" if asked.get("dry_run") else answer
+    ) as proxy:
+        words = [
+            "import",
+            cases.name,
+            volume("in.csv", layout, all),
+            "--batch-size=1",
+            *KEN,
+            "--url",
+            proxy.url,
+        ]
         assert "staged" in cluster.refuse(*words)
         proxy.meddle = lambda _, asked, answer: answer
         cluster.run(*words)
@@ -93,7 +105,9 @@ def test_records_that_wait_for_their_messages_take_little_memory(cluster):
     purge(cases, "advice")
 
     def numbered():
-        yield from ({"id": f"B{n}", "family_id": f"F{n}", "text": f"{n}{' ' * 100_000}"} for n in range(1, 501))
+        yield from (
+            {"id": f"B{n}", "family_id": f"F{n}", "text": f"{n}{' ' * 100_000}"} for n in range(1, 501)
+        )
         held.append(tracemalloc.get_traced_memory()[0])
         tracemalloc.stop()
 
@@ -109,7 +123,11 @@ def test_a_purged_file_of_an_attached_archive_stays_out(cluster, first, second):
     cases = first_form(cluster, "volume", first)
     purge(cases, "price")
     is_mail = second == "mailbox"
-    file = mailbox("ken.mbox", [form(0, "plain", 1, 1, 1)]) if is_mail else volume("in.csv", second, rows("B", second))
+    file = (
+        mailbox("ken.mbox", [form(0, "plain", 1, 1, 1)])
+        if is_mail
+        else volume("in.csv", second, rows("B", second))
+    )
     cluster.run("import", cases.name, file, *KEN)
     assert numbers(cases, "price") == [1] * (not is_mail)
 
@@ -118,7 +136,11 @@ def test_a_purged_file_of_an_attached_archive_stays_out(cluster, first, second):
 def test_the_file_of_an_attached_purged_message_stays_out_if_it_comes_first(cluster, kind):
     cases = first_form(cluster, "volume", "BegAttach")
     purge(cases, "advice OR annex OR price")
-    all = [["B001", "B001", "<cover@x>", "see below"], ["B003", "B001", "", "annex n0"], ["B002", "B001", "<m0@x>", "advice n0"]]
+    all = [
+        ["B001", "B001", "<cover@x>", "see below"],
+        ["B003", "B001", "", "annex n0"],
+        ["B002", "B001", "<m0@x>", "advice n0"],
+    ]
     cases.upload(kind(records("BegAttach", all)), batch_size=2)
     assert numbers(cases, "advice OR annex") == [] and cases.document("B001")
 

@@ -17,12 +17,23 @@ def page(cluster, body):
 
 
 @CHANGES
-@pytest.mark.parametrize("search", ["{word} NOT W/1 {before}", "{before} NOT W/1 {word}", '"regards {before}"', '"regards {word}"', "regards PRE/100 {before}"])
+@pytest.mark.parametrize(
+    "search",
+    [
+        "{word} NOT W/1 {before}",
+        "{before} NOT W/1 {word}",
+        '"regards {before}"',
+        '"regards {word}"',
+        "regards PRE/100 {before}",
+    ],
+)
 def test_the_edge_of_a_repeated_passage_is_no_hit(cluster, change, search):
     above, below = ([f"{it}{number}" for number in range(100)] for it in ["above", "below"])
     cases = page(cluster, f"{' '.join(above)} {change} {' '.join(below)} Regards")
     pairs = [*itertools.pairwise(above), *itertools.pairwise(below)]
-    assert not texts(cases, filter={"or": [{"match": search.format(before=it[0], word=it[1])} for it in pairs]})
+    assert not texts(
+        cases, filter={"or": [{"match": search.format(before=it[0], word=it[1])} for it in pairs]}
+    )
 
 
 @CHANGES

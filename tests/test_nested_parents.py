@@ -113,7 +113,9 @@ def test_no_patch_passes_for_that_of_a_family_and_reaches_only_siblings(cluster)
 @pytest.mark.parametrize("column", ["ParentID", "BegAttach"])
 def test_families_adds_the_attachments_of_a_message_whose_own_cell_is_empty(cluster, column):
     cases = loaded(cluster, column, {"X1": "", "X2": "X1", "Y1": ""})
-    promise(sorted(handed_over(cluster, cases, "--match=advice", f"--families={column.lower()}")) == ["X1", "X2"])
+    promise(
+        sorted(handed_over(cluster, cases, "--match=advice", f"--families={column.lower()}")) == ["X1", "X2"]
+    )
 
 
 @KNOWN_ISSUE

@@ -183,7 +183,9 @@ def test_a_load_leaves_the_records_pending_for_which_its_answer_has_no_room(clus
 
 
 @pytest.mark.parametrize("later", [{"text": "redacted"}, {"attributes": {"privileged": True}}], ids=str)
-def test_a_resend_whose_first_answer_was_not_kept_asks_for_no_record_and_says_why(tmp_path, release_0_8, later):
+def test_a_resend_whose_first_answer_was_not_kept_asks_for_no_record_and_says_why(
+    tmp_path, release_0_8, later
+):
     with Cluster(tmp_path / "lone", nodes=1, program=release_0_8) as cluster:
         mail = cluster.client().create_collection("mail", attributes={"privileged": "boolean"})
         mail.write([OLD])

@@ -513,6 +513,9 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A deleted document brought the old model's vector back](import-and-export/bug-deleted-document-brings-an-old-vector-back.md)
 - [A volume undid a clawback under other names of its columns](import-and-export/bug-clawback-is-undone-under-other-columns.md)
 - [An export followed a chain of parents only one step](import-and-export/bug-export-follows-parents-one-step.md)
+- [After a change of model, a sentence met an old snapshot's vectors](import-and-export/bug-sentence-meets-an-old-snapshots-vectors.md)
+- [A purged attachment came back apart from its message](import-and-export/bug-purged-attachment-returns-apart-from-its-message.md)
+- [A chain of parents broke in five ways](import-and-export/bug-chains-of-parents-break.md)
 - [A tracked letter took a word out of its phrase](import-and-export/bug-tracked-letter-breaks-a-phrase.md)
 - [A load file brought a purged attachment back](import-and-export/bug-load-file-brings-a-purged-attachment-back.md)
 - [Purged mail came back under other names of its columns](import-and-export/bug-purged-mail-returns-under-other-columns.md)

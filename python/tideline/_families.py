@@ -18,14 +18,18 @@ FAMILY = re.compile(
     "(family|parent|beg(in)?att|attach(ment)?(beg|range|group|parent)|groupid)(?!.*(date|name|subject)).*"
 )
 MESSAGE_ID = re.compile(".*(message|msg)id")
-NO_PARENT = re.compile("|n|na[nt]?|nil|no|none|null|false|blank|empty|unknown|root|top|self|(no)?parent|standalone")
+NO_PARENT = re.compile(
+    "|n|na[nt]?|nil|no|none|null|false|blank|empty|unknown|root|top|self|(no)?parent|standalone"
+)
 
 
 def is_placeholder(attribute: str, value: str) -> bool:
     """The likes of `0` and `N/A`. Any word may stand for a kind of family, but most for a parent are its id."""
     if re.search("[1-9]", value):
         return False
-    return "parent" not in attribute.lower() or bool(NO_PARENT.fullmatch(re.sub(r"[\W\d_]", "", value.lower())))
+    return "parent" not in attribute.lower() or bool(
+        NO_PARENT.fullmatch(re.sub(r"[\W\d_]", "", value.lower()))
+    )
 
 
 def rank(body: Body) -> tuple[str, int, str]:
@@ -78,7 +82,9 @@ class Families:
                 id, named = body["id"], self.named_by(body)
                 waiting.pop(id, None)
                 cells = body.get("attributes", {}).items()
-                parents = self.named_by({"id": id, "attributes": {n: it for n, it in cells if "parent" in n.lower()}})
+                parents = self.named_by(
+                    {"id": id, "attributes": {n: it for n, it in cells if "parent" in n.lower()}}
+                )
                 if named - {id} and not parents & heads:
                     waiting[id] = file.tell()
                     pickle.dump(body, file)

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::{DocId, Document, Kin, Schema};
 
 /// What vendors write for a document that has no parent, in letters alone.
-const NO_PARENT: &str = "n na nan nat nil no none null false blank empty unknown root top self parent noparent standalone";
+const NO_PARENT: &str =
+    "n na nan nat nil no none null false blank empty unknown root top self parent noparent standalone";
 
 /// A family whose members may be attached to some document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

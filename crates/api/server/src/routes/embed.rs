@@ -89,6 +89,7 @@ async fn embed_for(
     let occasion = Occasion { sees_all: collections.iter().all(|name| caller.sees_all_of(name)), snapshot };
     let collections = collections.iter().map(|name| Ok(&**cluster_state.collection(name)?));
     let collections = collections.collect::<Result<Vec<_>>>()?;
-    let vectors = timed(Phase::Embed, app.models.embed_for(&app.node, &collections, occasion, texts, role)).await?;
+    let vectors =
+        timed(Phase::Embed, app.models.embed_for(&app.node, &collections, occasion, texts, role)).await?;
     Ok((collections[0].schema.model.clone().unwrap_or_default(), vectors))
 }

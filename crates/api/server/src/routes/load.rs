@@ -125,7 +125,9 @@ async fn carry_out(
         let prepared = async {
             let mut plan = loader.plan().await?;
             if replaces && !loader.reembeds() {
-                app.models.check_overlay(&app.node, loader.collection(), caller.confinement().is_none()).await?;
+                app.models
+                    .check_overlay(&app.node, loader.collection(), caller.confinement().is_none())
+                    .await?;
             }
             if loader.embeds() {
                 // Other writes must not wait for the model.

@@ -107,7 +107,13 @@ impl Question {
             Filter::Related(related) => Some(related.by.clone()),
             _ => None,
         });
-        let named = schema.attributes.keys().filter(|name| is_family(name, schema) || lists_families(name, schema) || stands_in_for_family(name, schema)).cloned();
+        let named = schema
+            .attributes
+            .keys()
+            .filter(|name| {
+                is_family(name, schema) || lists_families(name, schema) || stands_in_for_family(name, schema)
+            })
+            .cloned();
         let families =
             named.chain(request.families).chain(brought).filter(|it| !request.not_families.contains(it));
         let mut tested = grant.access_filter.iter().flat_map(|it| it.filter().own_attributes());

@@ -86,7 +86,9 @@ async fn report(
     let (report, request) = match parsed {
         Parsed::Ready(ready) => *ready,
         Parsed::WithSentences(mut request) => {
-            deadline = embed_sentences(app, &caller, name, request.snapshot(), request.sentences()?, deadline).await?;
+            deadline =
+                embed_sentences(app, &caller, name, request.snapshot(), request.sentences()?, deadline)
+                    .await?;
             (request.report()?, *request)
         }
     };

@@ -143,8 +143,15 @@ pub async fn search(
         Parsed::Ready(parts) => (waited.deadline(parts.asked.timeout), *parts),
         Parsed::WithSentences(mut request) => {
             let deadline = waited.deadline(check_timeout(request.timeout_ms)?);
-            let deadline =
-                Box::pin(embed_sentences(&app, &caller, &name, request.snapshot, request.sentences()?, deadline)).await?;
+            let deadline = Box::pin(embed_sentences(
+                &app,
+                &caller,
+                &name,
+                request.snapshot,
+                request.sentences()?,
+                deadline,
+            ))
+            .await?;
             (deadline, SearchParts::of(*request, &caller)?)
         }
     };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_client::{PatchRequest, Secret};
-use tideline_model::{AttributeKind, Change, Edit, Operation, Patch, Schema, Tie, Kin, Value, Write};
+use tideline_model::{AttributeKind, Change, Edit, Kin, Operation, Patch, Schema, Tie, Value, Write};
 
 use super::Remote;
 use super::condition::attribute;

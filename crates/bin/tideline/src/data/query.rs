@@ -191,7 +191,10 @@ async fn vector_of(sentence: String, values: &Values<'_>) -> Result<Option<Vecto
     if values.remote.several.is_some() || values.snapshot.is_some() {
         let (sentence, filter) = (Some(sentence.clone()), Some(FilterBody::Or(Vec::new())));
         let (scope, snapshot) = (values.scope.clone(), values.snapshot);
-        values.remote.search(&SearchRequest { sentence, filter, scope, snapshot, ..Default::default() }).await?;
+        values
+            .remote
+            .search(&SearchRequest { sentence, filter, scope, snapshot, ..Default::default() })
+            .await?;
     }
     Ok(values.remote.embed(vec![sentence], TextRole::Query).await?.pop())
 }

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tideline_model::{AttributeKind, DocId, Document, Filter, Kin, MailId, MailMessage, Ranking, Result, Search, Tie, ValidatedAccessFilter, Value};
+use tideline_model::{
+    AttributeKind, DocId, Document, Filter, Kin, MailId, MailMessage, Ranking, Result, Search, Tie,
+    ValidatedAccessFilter, Value,
+};
 use tideline_search::Options;
 use tideline_state::ClusterState;
 
@@ -21,7 +24,8 @@ impl Loader<'_> {
         let loaded = || self.load.records.iter().map(|it| &it.document);
         let ids = BTreeSet::from_iter(loaded().map(|it| it.id.as_str()));
         let names = BTreeSet::from_iter(new.iter().flat_map(|it| Tie::families_of(it)).map(|it| it.1));
-        let mut lacking = BTreeSet::from_iter(names.difference(&ids).take(MOST_LOOKUPS).map(|&it| DocId::from(it)));
+        let mut lacking =
+            BTreeSet::from_iter(names.difference(&ids).take(MOST_LOOKUPS).map(|&it| DocId::from(it)));
         lacking.extend(self.stored_messages(&new).await?.into_iter().filter(|it| !ids.contains(it.as_str())));
         let lacking = Vec::from_iter(lacking);
         let mut stored = Vec::new();
@@ -63,7 +67,9 @@ impl Loader<'_> {
     async fn stored_messages(&self, new: &[&&Document]) -> Result<Vec<DocId>> {
         let (schema, loaded) = (self.schema(), || self.load.records.iter().map(|it| &it.document));
         let messages = loaded().filter(|it| MailMessage::id_in(it).is_some());
-        let known = BTreeSet::from_iter(messages.flat_map(Tie::families_of).map(|it| it.1).chain(loaded().map(|it| it.id.as_str())));
+        let known = BTreeSet::from_iter(
+            messages.flat_map(Tie::families_of).map(|it| it.1).chain(loaded().map(|it| it.id.as_str())),
+        );
         let mut sought = BTreeMap::<_, BTreeSet<_>>::new();
         for document in new {
             tokio::task::coop::consume_budget().await;
@@ -80,14 +86,25 @@ impl Loader<'_> {
         let among = |name: &str, values| Filter::In { attribute: name.to_owned(), values };
         // These bounds keep the filter within its limit on values.
         let families = sought.into_iter().take(MOST_HOLDERS).map(|((scope, by), families)| {
-            let families = among(by, families.iter().take(MOST_LOOKUPS - 1).map(|&it| Value::Keyword(it.into())).collect());
-            Filter::And(scope.map(|(name, value)| among(name, [value.clone()].into())).into_iter().chain([families]).collect())
+            let families = among(
+                by,
+                families.iter().take(MOST_LOOKUPS - 1).map(|&it| Value::Keyword(it.into())).collect(),
+            );
+            Filter::And(
+                scope
+                    .map(|(name, value)| among(name, [value.clone()].into()))
+                    .into_iter()
+                    .chain([families])
+                    .collect(),
+            )
         });
-        let ids = schema.attributes.iter().filter(|it| Kin::names_message_id(it.0) && *it.1 != AttributeKind::Text);
+        let ids =
+            schema.attributes.iter().filter(|it| Kin::names_message_id(it.0) && *it.1 != AttributeKind::Text);
         let is_message = Filter::Or(ids.map(|it| Filter::Exists(it.0.clone())).collect());
         let filter = Some(Filter::And(vec![Filter::Or(families.collect()), is_message]));
         let search = Search { filter, ..Search::top(MOST_LOOKUPS as u32, Ranking::Listing) };
-        let found = Box::pin(self.node.searcher.search(&self.collection.name, search, Options::default())).await?;
+        let found =
+            Box::pin(self.node.searcher.search(&self.collection.name, search, Options::default())).await?;
         Ok(found.hits.into_iter().map(|it| it.key.id).collect())
     }
 }

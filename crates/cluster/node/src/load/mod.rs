@@ -519,10 +519,14 @@ impl<'a> Loader<'a> {
         };
         let places = (0..plan.verdicts.len()).filter(is_due).filter(|&it| self.affirmed.insert(it));
         let ids = Vec::from_iter(places.map(|place| plan.verdicts[place].0.clone()));
-        if !ids.is_empty() && let Some(name) = self.target.key() {
+        if !ids.is_empty()
+            && let Some(name) = self.target.key()
+        {
             let key = IdempotencyKey::for_request(&name, self.request);
             // A copy of a load that has taken effect has none itself.
-            if self.node.replication.writer.first_answer(self.target.collection, key).await.is_some() { return Ok(true); }
+            if self.node.replication.writer.first_answer(self.target.collection, key).await.is_some() {
+                return Ok(true);
+            }
         }
         Ok(ids.is_empty() || self.node.affirm(self.collection.id, ids, plan.snapshot).await?)
     }
@@ -711,7 +715,8 @@ impl<'a> Loader<'a> {
             true => Cow::Owned(Record { has_text: false, ..record.clone() }),
             false => Cow::Borrowed(record),
         };
-        let says = |field: &String| Superseded::is_content(field) || ["vector", "passages"].contains(&&**field);
+        let says =
+            |field: &String| Superseded::is_content(field) || ["vector", "passages"].contains(&&**field);
         let (is_same, has_other_content) = (differences.is_empty(), differences.iter().any(says));
         let differs = |name: &&String| record.document.attributes.get(*name) != stored.attributes.get(*name);
         let overruled = outdated.iter().filter(|name| load.replaces && differs(name));
@@ -743,7 +748,11 @@ impl<'a> Loader<'a> {
             && record.document.vectors().next().is_none()
             && stored.text.trim().is_empty()
             && (!record.has_text || record.document.text == stored.text);
-        if is_written && load.reembeds && keeps_vector && (load.takes_new_model || self.has_changed_its_model()?) {
+        if is_written
+            && load.reembeds
+            && keeps_vector
+            && (load.takes_new_model || self.has_changed_its_model()?)
+        {
             // In a new version, the old model's vector would pass for the new one's.
             let reason = "it has no text to embed anew, so its record must give a vector".to_owned();
             return Ok(Judgement::plain(LoadOutcome::Unembedded(reason), None));

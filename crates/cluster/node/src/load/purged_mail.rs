@@ -7,8 +7,9 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tideline_model::{
-    AttributeKind, Include, Ranking, Search, Clue, DocId, Document, ErasedScope, Filter, Kin, MailId, MailMessage, MailObjection, PurgedMail,
-    PurgedMailQuery, Remainder, Result, Schema, Tie, Value, Version,
+    AttributeKind, Clue, DocId, Document, ErasedScope, Filter, Include, Kin, MailId, MailMessage,
+    MailObjection, PurgedMail, PurgedMailQuery, Ranking, Remainder, Result, Schema, Search, Tie, Value,
+    Version,
 };
 use tideline_search::Options;
 use tideline_state::{ClusterState, Collection};
@@ -153,11 +154,20 @@ impl Purges {
     /// form gives that form its own tie too.
     async fn tie_descendants(&mut self, node: &Node, collection: &Collection) -> Result<()> {
         let names_parent = |name: &str| Kin::is_of_family(name) && Tie::names_parent(name);
-        let parents = collection.schema.attributes.iter().filter(|it| *it.1 == AttributeKind::Keyword && names_parent(it.0));
+        let parents = collection
+            .schema
+            .attributes
+            .iter()
+            .filter(|it| *it.1 == AttributeKind::Keyword && names_parent(it.0));
         for (by, _) in parents {
             let mut above = BTreeMap::<Value, BTreeMap<Kin, PurgedMail>>::new();
-            for (&kin, (_, form)) in self.ties.iter().flat_map(|(kin, all)| all.iter().map(move |it| (kin, it))) {
-                above.entry(Value::Keyword(form.id.as_str().to_owned())).or_default().insert(kin, form.clone());
+            for (&kin, (_, form)) in
+                self.ties.iter().flat_map(|(kin, all)| all.iter().map(move |it| (kin, it)))
+            {
+                above
+                    .entry(Value::Keyword(form.id.as_str().to_owned()))
+                    .or_default()
+                    .insert(kin, form.clone());
             }
             let mut met = BTreeSet::new();
             for _ in 0..MOST_HOLDERS {
@@ -165,15 +175,19 @@ impl Purges {
                 if above.is_empty() {
                     break;
                 }
-                let filter = Some(Filter::In { attribute: by.clone(), values: above.keys().cloned().collect() });
+                let filter =
+                    Some(Filter::In { attribute: by.clone(), values: above.keys().cloned().collect() });
                 let include = Include { attributes: true, ..Include::default() };
                 let search = Search { filter, include, ..Search::top(MOST_LOOKUPS as u32, Ranking::Listing) };
                 let found = node.searcher.search(&collection.name, search, Options::default()).await?;
                 let mut below = BTreeMap::new();
                 for child in found.hits.into_iter().filter_map(|it| it.document) {
-                    let forms = child.attributes.get(by).and_then(|it| above.get(it)).cloned().unwrap_or_default();
+                    let forms =
+                        child.attributes.get(by).and_then(|it| above.get(it)).cloned().unwrap_or_default();
                     let tie = Tie { family: Kin::of(by, child.id.as_str()), is_namesake: true };
-                    forms.iter().for_each(|(kin, form)| self.ties.entry(*kin).or_default().push((tie, form.clone())));
+                    forms
+                        .iter()
+                        .for_each(|(kin, form)| self.ties.entry(*kin).or_default().push((tie, form.clone())));
                     below.insert(Value::Keyword(child.id.as_str().to_owned()), forms);
                 }
                 above = below;

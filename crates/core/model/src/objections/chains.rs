@@ -18,7 +18,9 @@ impl Sightings {
         let is_shown = self.all.iter().any(|it| it.when == When::Shown && it.families.iter().any(is_parent));
         let counting =
             self.all.iter().filter(move |it| it.when == if is_shown { When::Shown } else { When::Earlier });
-        let above = counting.flat_map(|it| &it.families).filter(move |it| is_parent(it) && !Tie::is_placeholder(&it.0, &it.1));
+        let above = counting
+            .flat_map(|it| &it.families)
+            .filter(move |it| is_parent(it) && !Tie::is_placeholder(&it.0, &it.1));
         above.map(|family| (family, (family.0.clone(), self.id.as_str().to_owned())))
     }
 }

@@ -224,7 +224,10 @@ impl Hearing {
                 let fate =
                     Fate { end: Some(purges.get(&id).copied().unwrap_or(Snapshot(0))), ..Fate::default() };
                 self.accuse(self.unknown_relative(&family), (inquiry, &family), &fate, &id).await?;
-            } else if Tie::names_parent(&family.0) && !Tie::is_placeholder(&family.0, &family.1) && family.1 != id.as_str() {
+            } else if Tie::names_parent(&family.0)
+                && !Tie::is_placeholder(&family.0, &family.1)
+                && family.1 != id.as_str()
+            {
                 // It objects to nothing, but its children still belong to its parent.
                 let own = (family.0.clone(), id.as_str().to_owned());
                 self.join(inquiry, [family, own]).await?;

@@ -63,8 +63,15 @@ pub async fn search_several(
         env.compute(json_bytes as u64, choose).await?;
     if !request.sentences()?.is_empty() {
         let names = Vec::from_iter(several.collections.iter().map(|it| &*it.name));
-        deadline =
-            Box::pin(embed_sentences_for_all(&app, &caller, &names, request.snapshot, request.sentences()?, deadline)).await?;
+        deadline = Box::pin(embed_sentences_for_all(
+            &app,
+            &caller,
+            &names,
+            request.snapshot,
+            request.sentences()?,
+            deadline,
+        ))
+        .await?;
     }
     let (recorded, is_watched, validator) = (request.essentials(), request.watch, several.clone());
     let validate = move || {

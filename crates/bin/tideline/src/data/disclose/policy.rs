@@ -73,8 +73,9 @@ impl PolicyArguments {
         let mut waived = self.waivers.waivers(&conditions, schema)?;
         waived.alone = conditions.iter().map(Condition::filter).collect::<Result<_>>()?;
         let parents = schema.attributes.keys().filter(|it| stands_in_for_family(it, schema)).cloned();
-        let families =
-            BTreeSet::from_iter(family_attributes(schema).chain(parents).chain(exclusions.families.iter().cloned()));
+        let families = BTreeSet::from_iter(
+            family_attributes(schema).chain(parents).chain(exclusions.families.iter().cloned()),
+        );
         let (filter, unrelated) = (Filter::Or(filters), Named(waived.unrelated.clone()));
         let question = ObjectionsRequest {
             scope: values.scope,
