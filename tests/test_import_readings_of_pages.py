@@ -1,4 +1,4 @@
-"""A page with a tracked change or a footnote mark has the phrases and distances of its readings, and no others."""
+"""A page with a tracked change or a footnote has just the phrases and distances of its readings."""
 
 import itertools
 

@@ -191,7 +191,7 @@ def test_nobody_uses_a_grant_on_a_document_that_they_have_patched_into_it(junk_f
             ]:
                 with pytest.raises(tideline.Forbidden, match="only by your own patch"):
                     change(client.collection("junk"))
-            # The document was once hidden from that grant, so any text may be an earlier one, and the load stops at that.
+            # It was once hidden from that grant, so any text may be an earlier one, and is left out.
             with pytest.raises(tideline.NotAllUploaded, match="differs in text"):
                 client.collection("junk").upload([forged], replace=True)
             assert everything.document("m1-000").text != "forged"

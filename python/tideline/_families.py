@@ -24,7 +24,7 @@ NO_PARENT = re.compile(
 
 
 def is_placeholder(attribute: str, value: str) -> bool:
-    """The likes of `0` and `N/A`. Any word may stand for a kind of family, but most for a parent are its id."""
+    """The likes of `0` and `N/A`. Any word may be a kind of family, but most for a parent are its id."""
     if re.search("[1-9]", value):
         return False
     return "parent" not in attribute.lower() or bool(
