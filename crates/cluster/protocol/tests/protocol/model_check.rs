@@ -1,4 +1,4 @@
-//! Every order of events in a search of two shards, with every choice of one fault, or of two.
+//! Every order of events in a search of two or three shards, with every choice of one fault, or of two.
 //!
 //! The proof has no switches for turning a rule off. To show that a rule is needed, each reply is instead
 //! rewritten as it reaches the coordinator, so that it always passes that one rule.
@@ -74,6 +74,10 @@ struct Protocol {
     /// See [`World::of_collections`].
     shards_each: Option<u16>,
     pilot: Option<u64>,
+    /// The rule is left out only where the third shard is asked again, which takes one fault. To mislead it takes another.
+    trusts_only_a_retry_of_the_third: bool,
+    /// The check begins once a scan's report has led to a cutoff, so no fault comes before that.
+    begins_at_cutoff: bool,
 }
 
 impl Protocol {
@@ -95,6 +99,8 @@ impl Protocol {
             sends_backups: false,
             shards_each: None,
             pilot: None,
+            trusts_only_a_retry_of_the_third: false,
+            begins_at_cutoff: false,
         }
     }
 
@@ -116,6 +122,26 @@ impl Protocol {
         Self { corpus: Arc::new(corpus), ..self }
     }
 
+    /// [`Self::with_a_third_shard`] has too many states for two faults, so each of these has only a part of it. The best
+    /// document is always in the third shard, which shares its node with the first.
+    fn of_three_small_shards(faults: u32) -> [Self; 4] {
+        let scope = |k, first, second, overestimate, begins_at_cutoff| {
+            let protocol = Self::new(k, faults, None);
+            let shards = vec![first, second, vec![key(3.0, "a")]];
+            let corpus = Arc::new(Corpus { shards, overestimate, ..(*protocol.corpus).clone() });
+            Self { corpus, begins_at_cutoff, ..protocol }
+        };
+        let (b, c) = (|| key(3.0, "b"), || key(2.0, "c"));
+        [
+            // A scan of one document ends before it would report.
+            scope(1, vec![c()], vec![b()], None, false),
+            scope(2, vec![c()], vec![b()], None, false),
+            // A cutoff is on its way, or else the last one is.
+            scope(1, vec![], vec![c(), b()], None, true),
+            scope(1, vec![], vec![b()], Some(0), true),
+        ]
+    }
+
     /// One shard's two replicas race, from any moment on. Two such shards have too many orders of events.
     fn with_backups(self) -> Self {
         let shards = vec![self.corpus.shards.concat()[1..].to_vec()];
@@ -124,9 +150,10 @@ impl Protocol {
 
     fn deliver(&self, world: &mut World, (node, mut frame): Packet) {
         let sums = world.sums.clone().unwrap_or(self.corpus.sums());
-        if let (Some(rule), Frame::Reply(attempt, Reply::Ended(shard, _, ending))) =
-            (self.without, &mut frame)
-        {
+        let is_retry_of_the_third = matches!(&frame, Frame::Reply(attempt, Reply::Ended(ShardId(2), ..)) if attempt.number >= self.corpus.nodes);
+        let without =
+            self.without.filter(|_| is_retry_of_the_third || !self.trusts_only_a_retry_of_the_third);
+        if let (Some(rule), Frame::Reply(attempt, Reply::Ended(shard, _, ending))) = (without, &mut frame) {
             match rule {
                 Rule::Attempt => {
                     attempt.round = ROUND;
@@ -140,7 +167,7 @@ impl Protocol {
             }
         }
         if let Frame::Reply(_, Reply::Hits(.., basis) | Reply::Ended(.., Ending { basis, .. })) = &mut frame {
-            match self.without {
+            match without {
                 Some(Rule::Snapshot) => basis.snapshot = SNAPSHOT,
                 Some(Rule::Digest) => basis.digest = ScoringBasis::new(SNAPSHOT, &sums).digest,
                 _ => {}
@@ -184,7 +211,7 @@ impl Protocol {
             Fault::Stall => (0..2).for_each(|_| world.tick()),
             Fault::OldSnapshot(node) | Fault::OtherSums(node) => {
                 let scan = world.scans(node).into_iter().find(|scan| scan.position == 0)?;
-                scan.candidates[0].0.score = key(0.5, "").score;
+                scan.candidates.first_mut()?.0.score = key(0.5, "").score;
                 match fault {
                     Fault::OldSnapshot(_) => scan.basis.snapshot = Snapshot(4),
                     _ => scan.basis.digest = Default::default(),
@@ -209,6 +236,9 @@ impl Model for Protocol {
         let mut states =
             vec![start(Some(self.corpus.sums()), self.faults), start(Some(one_share_twice), self.faults - 1)];
         states.extend(self.corpus.is_gathered.then(|| start(None, self.faults)));
+        if self.begins_at_cutoff {
+            states.iter_mut().for_each(|it| run_to_cutoff(&mut it.world));
+        }
         states
     }
 
@@ -303,6 +333,17 @@ impl Model for Protocol {
     }
 }
 
+/// Delivers the requests, and the first report of the node that has only one shard.
+fn run_to_cutoff(world: &mut World) {
+    std::mem::take(&mut world.in_flight).into_iter().for_each(|ask| world.deliver(ask));
+    world.scan(NodeId(1), 0, 1);
+    std::mem::take(&mut world.in_flight).into_iter().for_each(|report| world.deliver(report));
+    assert!(matches!(
+        world.in_flight[..],
+        [(_, Frame::Order(_, Order::Cutoff(_) | Order::LastCutoff(_))), ..]
+    ));
+}
+
 fn check(protocol: Protocol) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(16);
     let checker = protocol.checker().threads(threads).spawn_dfs().join();
@@ -311,8 +352,11 @@ fn check(protocol: Protocol) {
 }
 
 fn assert_needed(rule: Rule, k: u32) {
-    let checker = Protocol::new(k, 1, Some(rule)).checker();
-    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    assert_wrong_answer(Protocol::new(k, 1, Some(rule)));
+}
+
+fn assert_wrong_answer(protocol: Protocol) {
+    let checker = protocol.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{:?}", checker.discovery(EXACT).expect("a wrong answer is served").into_actions());
 }
 
@@ -330,9 +374,7 @@ fn no_fault_changes_the_answer_of_shards_that_are_scanned_together() {
 fn no_fault_changes_an_answer_while_cutoffs_are_streamed() {
     let protocol = Protocol::new(1, 1, None).with_a_third_shard();
     let mut world = protocol.init_states().swap_remove(0).world;
-    std::mem::take(&mut world.in_flight).into_iter().for_each(|ask| world.deliver(ask));
-    world.scan(NodeId(1), 0, 1);
-    std::mem::take(&mut world.in_flight).into_iter().for_each(|report| world.deliver(report));
+    run_to_cutoff(&mut world);
     assert!(matches!(world.in_flight[..], [(_, Frame::Order(_, Order::Cutoff(_))), ..]));
     check(protocol);
 }
@@ -367,11 +409,28 @@ fn no_fault_changes_an_answer_while_two_replicas_race() {
 }
 
 #[test]
-#[ignore = "takes most of a CPU hour"]
+#[ignore = "takes minutes"]
 fn no_two_faults_change_an_answer() {
     check(Protocol::new(2, 2, None));
     check(Protocol::new(2, 2, None).gathered());
-    check(Protocol::new(1, 2, None).with_a_third_shard());
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn no_two_faults_change_the_answer_of_three_shards() {
+    Protocol::of_three_small_shards(2).into_iter().for_each(check);
+}
+
+#[test]
+#[ignore = "takes half a minute"]
+fn only_two_faults_show_that_a_retry_of_the_third_shard_must_be_checked() {
+    let trusting = |protocol| Protocol {
+        without: Some(Rule::Floor),
+        trusts_only_a_retry_of_the_third: true,
+        ..protocol
+    };
+    Protocol::of_three_small_shards(2).into_iter().map(trusting).for_each(assert_wrong_answer);
+    Protocol::of_three_small_shards(1).into_iter().map(trusting).for_each(check);
 }
 
 #[test]
