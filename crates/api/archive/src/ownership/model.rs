@@ -6,7 +6,7 @@
 mod world;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use world::Action::{BackUp, Close, Follow, Hold, Promote, Restore, Save, Write};
+use world::Action::{BackUp, Close, Drop, Follow, Hold, Promote, Restore, Save, Write};
 use world::{Action, Blind, Broken, World};
 
 struct Scenario {
@@ -62,8 +62,20 @@ const PROMOTED_AND_CLOSED_APART: &[Action] = &[
     BackUp(1, 0, false),
     Save,
 ];
-const PASTS: [&[Action]; 8] =
-    [OPEN, FOLLOWED, CLOSED, CLOSED_APART, RESTORED, RESTORED_EARLY, PROMOTED, PROMOTED_AND_CLOSED_APART];
+/// A force takes the log back to when the site had just been promoted.
+const FIRST_SITE_PROMOTED: &[Action] =
+    &[BackUp(0, 0, false), Restore(1, 0, true), Drop(0), BackUp(1, 0, true), Follow(0), Promote(0, 4), Save];
+const PASTS: [&[Action]; 9] = [
+    FIRST_SITE_PROMOTED,
+    OPEN,
+    FOLLOWED,
+    CLOSED,
+    CLOSED_APART,
+    RESTORED,
+    RESTORED_EARLY,
+    PROMOTED,
+    PROMOTED_AND_CLOSED_APART,
+];
 const COMMANDS: u8 = 5;
 
 #[test]

@@ -272,12 +272,14 @@ impl Step {
         own.or(self.world.archive_owner.filter(|_| archive == REGULAR))
     }
 
+    fn is_given_up(&self, stamp: Stamp) -> bool {
+        stamp.site == 0 && self.world.given_up.is_some_and(|it| (it.0..=it.1).contains(&stamp.at))
+    }
+
     fn knowledge(&self, site: SiteId, collection: &Collection, stamp: Stamp) -> Knowledge {
-        let is_given_up =
-            site == 0 && self.world.given_up.is_some_and(|it| (it.0..=it.1).contains(&stamp.at));
         let taken = collection.taken.iter().flat_map(|it| [Some(it.seal), it.ending]).flatten();
         match stamp.site == site {
-            true if !is_given_up => Knowledge::Signed,
+            true if !self.is_given_up(stamp) => Knowledge::Signed,
             _ if taken.into_iter().any(|it| (it.site, it.at) == (stamp.site, stamp.at)) => Knowledge::Taken,
             true => Knowledge::Lost,
             false => Knowledge::Unseen,
@@ -396,6 +398,13 @@ impl Step {
         let knows = taken.and_then(|it| it.taken).is_some_and(|it| has_all(it.all_writes, old.all_writes));
         self.require(
             old.state != State::Elsewhere || has_taken_it_over || is_own || knows,
+            Broken::PointerLost,
+        );
+        // Neither owning nor having signed it helps a site that a force has taken back to before those writes.
+        let is_given_up = old.ending.is_some_and(|it| self.is_given_up(it));
+        let has_them = knows || has_all(new.all_writes, old.all_writes);
+        self.require(
+            old.state != State::Elsewhere || !is_given_up || has_word || has_them,
             Broken::PointerLost,
         );
         Some(())
