@@ -145,7 +145,7 @@ impl Job {
     }
 
     fn pay(&mut self) {
-        let Some(paid_at) = self.charge() else { return };
+        let Some(paid_at) = self.charge().filter(|&it| it > self.paid.0) else { return };
         let began = self.paid.0;
         let end = paid_at.min(began + LONGEST_PAUSE);
         while Instant::now() < end && self.pressure().is_some() {
