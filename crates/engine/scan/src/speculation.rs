@@ -68,6 +68,8 @@ pub struct Speculation {
     is_over: bool,
     /// One for each slice at most.
     unproven: Vec<UnprovenSlice>,
+    /// How many documents those have listed in all.
+    listed: usize,
 }
 
 /// A document's segment and ordinal, and its estimate.
@@ -173,6 +175,7 @@ impl Speculation {
     pub fn learn(&mut self, slice: &Slice, expected_hits: f64, list: &Shortlist, estimates: &mut [f32]) {
         if let Some(speculative) = list.speculative_threshold() {
             let listed = list.survivors().iter().map(|survivor| survivor.ordinal).collect();
+            self.listed += list.survivors().len();
             self.unproven.push(UnprovenSlice { position: slice.position, listed, speculative });
         }
         let reached = self.reached;
@@ -212,6 +215,11 @@ impl Speculation {
         let rank = likely_hits(TYPICAL_EXCESS * self.expected_hits);
         let of_all = if rank < self.leaders.rank() { self.leaders.at(rank) } else { self.reached };
         Some(of_most.min(of_all?))
+    }
+
+    /// The most memory that the unproven slices take. Among copies they list every document.
+    pub fn bytes(&self) -> usize {
+        size_of::<u32>() * self.listed
     }
 
     pub fn has_unproven_slices(&self) -> bool {

@@ -12,7 +12,7 @@ use crate::{GROWTH, SPARE_BYTES, judge_sparing};
 /// As many as a batch runs at once.
 const SEARCHES: usize = 256;
 /// Each search has several reservations, which are free while they are small.
-const SPARE_BYTES_A_SEARCH: u64 = 80 << 10;
+const SPARE_BYTES_A_SEARCH: u64 = 48 << 10;
 
 /// A name, and the search at a place in the batch.
 type Kind = (&'static str, fn(usize) -> Value);
@@ -68,20 +68,28 @@ fn more_shards_that_have_yet_to_apply_a_write() {
     sweep(96, create, |node, shards| write(node, (0..4 * shards).map(document)), OF_SHARDS);
 }
 
+fn write_copies(node: &Driver, copies: usize) {
+    node.must("PUT c", json!({"shards": 1, "dimensions": 2}));
+    write(node, (0..copies).map(|it| json!({"id": format!("d{it}"), "text": "w1", "vector": [1, 0]})));
+}
+
 /// No bound parts copies, so all of them wait to be read. A node that has just started knows no sets of them.
 #[test]
 fn more_copies_of_a_vector() {
-    let fill = |node: &Driver, copies| {
-        node.must("PUT c", json!({"shards": 1, "dimensions": 2}));
-        write(node, (0..copies).map(|it| json!({"id": format!("d{it}"), "text": "w1", "vector": [1, 0]})));
-    };
     let kinds: &[Kind] = &[
         ("vectors", |it| json!({"vector": vector(it)})),
         ("sums", sum),
         ("words", |_| json!({"text": "w1"})),
         ("similar", |it| json!({"filter": {"similar": {"vector": vector(it), "gte": 0.5}}})),
     ];
-    sweep(32_000, fill, |node, _| _ = node.restart(), kinds);
+    sweep(32_000, write_copies, |node, _| _ = node.restart(), kinds);
+}
+
+/// The copies that wait are bounded, but a search also notes four bytes of each. Among fewer, the spare memory may hide that.
+#[test]
+fn more_copies_than_may_wait() {
+    let kinds: &[Kind] = &[("vectors", |it| json!({"vector": vector(it)})), ("sums", sum)];
+    sweep(512_000, write_copies, |node, _| _ = node.restart(), kinds);
 }
 
 /// Each place has a filter of its own. Few pass it, but those lie all over each segment.

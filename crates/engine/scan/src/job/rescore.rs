@@ -61,7 +61,7 @@ pub struct RescoreQueue {
     aside: Vec<Aside>,
     /// The number of survivors in all rounds so far.
     taken: usize,
-    /// The memory of `waiting` and `due`.
+    /// The memory of `waiting`, `due` and `speculation`.
     held: Held,
 }
 
@@ -110,7 +110,8 @@ impl RescoreQueue {
 
     /// Among copies a search keeps thousands for each hit, and hundreds of searches may do so at once.
     fn reserve_for(&mut self, more: usize) -> Result<()> {
-        self.held.grow_to(self.waiting.bytes_with(more) + size_of::<Survivor>() * self.due.capacity())
+        let due = size_of::<Survivor>() * self.due.capacity();
+        self.held.grow_to(self.waiting.bytes_with(more) + due + self.speculation.bytes())
     }
 
     fn end_part(&mut self, job: &Job) {
