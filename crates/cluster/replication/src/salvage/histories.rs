@@ -276,7 +276,7 @@ mod tests {
     use std::sync::Arc;
 
     use tideline_index::{Settings, ShardStore, prepare};
-    use tideline_model::{Lineage, Schema};
+    use tideline_model::{Edit, Lineage, Patch, Schema};
     use tideline_runtime::MemoryDisk;
 
     use super::*;
@@ -308,5 +308,37 @@ mod tests {
         assert!(!has_missed_it(&noted));
         noted.extend([before_purge]);
         assert!(has_missed_it(&noted));
+    }
+
+    /// Both end with the same patch. The one with a gap applies it to a text that a later write has replaced.
+    #[test]
+    fn a_whole_history_comes_before_one_with_a_gap_that_ends_at_the_same_write() {
+        let (id, schema) = (DocId::from("a"), Schema::default());
+        let rank = Rank { is_in_use: false, lineage: Lineage(0) };
+        let document = |text: &str| Document { id: id.clone(), text: text.into(), ..Document::default() };
+        let disk = Arc::new(MemoryDisk::default());
+        let shard = ShardStore::open(disk, "shard", schema.clone(), Settings::small()).unwrap();
+        shard.apply(Snapshot(1), prepare(&schema, &[Change::Upsert(document("old"))])).unwrap();
+        let checkpoints = [Checkpoint::read(shard.view(Snapshot(1)), String::new(), rank, true).unwrap()];
+        let tries = KeptTries::default();
+        let link = |number, byte| ChainLink { number: Snapshot(number), chain: Digest([byte; _]) };
+        let write = |after, change: Change| NotedWrite {
+            after,
+            part: change.digest(),
+            changes: vec![change],
+            rank,
+            is_beside_note: true,
+        };
+        let patch = || Change::Patch(Patch::new(id.clone(), Edit::default()));
+        // The hashes must not decide, so they come in both orders.
+        for (whole, behind_gap) in [(1, 2), (2, 1)] {
+            let noted = NotedWrites::from([
+                (link(2, 0), write(checkpoints[0].last(), Change::Upsert(document("new")))),
+                (link(3, whole), write(link(2, 0), patch())),
+                (link(3, behind_gap), write(link(2, 9), patch())),
+            ]);
+            let versions = Histories::new(&checkpoints, &noted, &tries).versions_of(&id).unwrap();
+            assert_eq!(versions[0].clone().document(), Some(document("new")));
+        }
     }
 }

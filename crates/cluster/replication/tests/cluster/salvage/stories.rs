@@ -316,6 +316,23 @@ async fn the_lost_notes_of_a_cancelled_split_follow_the_shards_of_a_later_one() 
     story.check();
 }
 
+/// The split deletes the checkpoint that the kept notes follow, so their link must be computed from the children.
+#[tokio::test(start_paused = true)]
+async fn the_lost_notes_of_a_shard_follow_its_children_once_it_is_deleted() {
+    for (before, after) in [(1, 2), (1, 3), (2, 4)] {
+        let mut story = Story::begin(before).await;
+        story.write(0..IDS).await;
+        sleep(2 * CHECKPOINT_AGE).await;
+        story.copy_log();
+        story.tag(0..IDS).await;
+        story.force().await;
+        story.begin_split(after).await;
+        story.end_split().await;
+        sleep(2 * CHECKPOINT_AGE).await;
+        story.check();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_later_of_two_lost_histories_wins_whether_or_not_it_was_saved() {
     for pauses in [[0, 0], [0, 2], [2, 0], [2, 2]] {
