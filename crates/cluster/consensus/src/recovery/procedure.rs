@@ -32,6 +32,9 @@ pub struct Procedure {
     /// Whether another node has answered that has some of this cluster's history. Only those with a certificate of the
     /// configured authority can answer at all.
     is_recognised: bool,
+    /// The voters for lack of which a later round went back to the survey. If their disks are failing, they answer
+    /// every survey, so an operator would never learn whom else to excuse.
+    missed_later: BTreeSet<NodeId>,
 }
 
 /// Why a recovery can't go on after a round.
@@ -70,6 +73,7 @@ impl Procedure {
             cluster: None,
             earlier_cluster: None,
             is_recognised: false,
+            missed_later: BTreeSet::new(),
         }
     }
 
@@ -161,8 +165,14 @@ impl Procedure {
         }
         if role != RollCallRole::None {
             match self.roll_call.call(&self.reports, circumstances) {
-                Attendance::Lacking(_) if role == RollCallRole::IsOutdated => return Ok(self.survey_again()),
-                Attendance::Lacking(absent) => {
+                Attendance::Lacking(absent) if role == RollCallRole::IsOutdated => {
+                    self.missed_later = &self.recovery.heard & &BTreeSet::from_iter(absent);
+                    return Ok(self.survey_again());
+                }
+                Attendance::Lacking(mut absent) => {
+                    if !absent.is_empty() {
+                        absent = Vec::from_iter(&self.missed_later | &BTreeSet::from_iter(absent));
+                    }
                     return Err(Obstacle::RollCall { absent, has_quorum: self.step().is_some() });
                 }
                 attendance => self.recovery.is_vouched_for = attendance == Attendance::Excused,

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use tideline_model::NodeId;
+use tideline_model::{Lineage, NodeId};
+use tideline_runtime::DiskFault;
 use tideline_state::Command;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::A_WHILE;
 use crate::harness::Cluster;
 use crate::rollbacks::{Image, MARKING, grown, named};
+use crate::{A_WHILE, others};
 
 #[tokio::test(start_paused = true)]
 async fn a_large_cluster_waits_for_the_only_node_that_has_seen_a_command() {
@@ -172,4 +173,43 @@ async fn a_lone_voter_of_version_6_without_marks_does_not_take_its_own_call_for_
     cluster.bootstrap_disk.remove(&1);
     cluster.start(1);
     cluster.expect_collections(0).await;
+}
+
+/// After a power cut the last node stays down. The former leader has an entry that no other has, and its disk fails, so
+/// it answers every survey but stores nothing for the later rounds. Returns it too.
+async fn with_the_best_log_on_a_failing_disk(seed: u64) -> (Cluster, u32) {
+    let mut cluster = named(5, 6, seed).await;
+    let leader = cluster.leader();
+    cluster.cut_off(&[leader]);
+    assert!(timeout(Duration::from_millis(100), cluster.create(leader, "unconfirmed")).await.is_err());
+    assert!(
+        others(5, leader).iter().all(|&it| cluster.log(it).last_entry() < cluster.log(leader).last_entry())
+    );
+    cluster.crash_all(1..=6);
+    cluster.cut_off(&[]);
+    cluster.start_all(1..=5);
+    cluster.expect_refusal(1..=5, "nodes [6] to answer").await;
+    cluster.disks[&leader].set_fault(DiskFault::FailingSync);
+    (cluster, leader)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_with_the_best_log_and_a_failing_disk_holds_up_no_roll_call() {
+    for seed in 0..3 {
+        let (cluster, failing) = with_the_best_log_on_a_failing_disk(seed).await;
+        let other = failing % 5 + 1;
+        cluster.log(other).go_on_without([failing, 6].map(NodeId).into()).await.unwrap();
+        cluster.create(other, "later").await.unwrap();
+        assert_eq!(cluster.log(other).cluster_state().collections().count(), 2);
+        assert_eq!(cluster.log(other).lineage(), Lineage(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failing_voter_is_named_once_it_has_kept_the_cluster_from_going_on_without_another_node() {
+    let (cluster, failing) = with_the_best_log_on_a_failing_disk(0).await;
+    let other = failing % 5 + 1;
+    assert!(cluster.log(other).go_on_without([NodeId(6)].into()).await.is_err());
+    cluster.expect_refusal(others(5, failing), &format!("nodes [{failing}, 6] to answer")).await;
+    cluster.log(other).go_on_without([failing, 6].map(NodeId).into()).await.unwrap();
 }

@@ -315,9 +315,13 @@ impl Cluster {
 
     /// The first recorded request that has this field.
     pub fn recorded_call_with(&self, field: &str) -> Bytes {
+        self.find_recorded_call(field).expect("no call has the field")
+    }
+
+    pub fn find_recorded_call(&self, field: &str) -> Option<Bytes> {
         let recorded = self.network_state.lock().recorded.take().unwrap_or_default();
         let has_field = |request: &Bytes| request.windows(field.len()).any(|it| it == field.as_bytes());
-        recorded.into_iter().map(|(.., request)| request).find(has_field).expect("no call has the field")
+        recorded.into_iter().map(|(.., request)| request).find(has_field)
     }
 
     pub fn address_at(&self, caller: u32, node: u32) -> String {

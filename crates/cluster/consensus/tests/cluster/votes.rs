@@ -6,7 +6,7 @@ use tideline_model::NodeId;
 use tideline_runtime::{Disk, MemoryDisk};
 use tideline_state::Command;
 use tokio::runtime::Builder;
-use tokio::time::sleep;
+use tokio::time::{advance, sleep};
 
 use crate::harness::Cluster;
 use crate::rollbacks::{MARKING, mark};
@@ -201,4 +201,26 @@ async fn nodes_whose_votes_a_forced_recovery_has_undone_get_them_again() {
     cluster.crash(1);
     cluster.create(2, "later").await.unwrap();
     assert!((2..=3).all(|node| cluster.disks[&node].length("log/journal.abandoned").is_ok()));
+}
+
+/// To a paused process, the clock seems to jump. A voter that took this for its removal would recover, at the least.
+#[tokio::test(start_paused = true)]
+async fn a_long_pause_makes_no_voter_stop_raft() {
+    for pause_ms in [2_900, 3_100, 10_000, 600_000] {
+        let mut cluster = Cluster::ready(3, 4, pause_ms).await;
+        sleep(MARKING).await;
+        cluster.record_calls();
+        advance(Duration::from_millis(pause_ms)).await;
+        sleep(Duration::from_secs(10)).await;
+        cluster.create(4, "later").await.unwrap();
+        assert!(cluster.find_recorded_call("Reserve").is_none(), "after {pause_ms} ms");
+
+        // Each recovery makes such a call.
+        cluster.record_calls();
+        cluster.crash(1);
+        cluster.start(1);
+        cluster.expect_collections(1).await;
+        sleep(MARKING).await;
+        assert!(cluster.find_recorded_call("Reserve").is_some());
+    }
 }
