@@ -2,7 +2,9 @@
 
 import json
 import os
+import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -50,17 +52,28 @@ def rewritten(tmp_path_factory):
         yield made
 
 
+def resident_kib(node):
+    status = Path(f"/proc/{node.process.pid}/status").read_text()
+    return {field: int(kib) for field, kib in re.findall(r"(VmHWM|RssAnon|RssFile):\s+(\d+)", status)}
+
+
 @pytest.mark.parametrize("asker", ["confined key", "filter"])
 def test_old_snapshots_keep_a_node_within_its_limit(rewritten, asker):
+    """The kernel's peak includes some 200 MiB of mapped files, and it may evict those before the end."""
     node, snapshots = rewritten
     key, search = node.key, {"filter": {"exists": "path"}}
     if asker == "confined key":
         key, search = key_with(node, {"not": {"eq": {"privileged": True}}}), {}
     Path(f"/proc/{node.process.pid}/clear_refs").write_text("5")
-    answers = [
-        node.ask(key, f"POST {MAIL}/search", {"snapshot": it, "count": True} | search) for it in snapshots
-    ]
-    assert node.peak_mib() - node.file_pages_mib() < LIMIT_MIB
+    searches, looks = [{"snapshot": it, "count": True} | search for it in snapshots], []
+    with ThreadPoolExecutor(1) as client:
+        asked = client.submit(lambda: [node.ask(key, f"POST {MAIL}/search", it) for it in searches])
+        while not asked.done():
+            looks.append(resident_kib(node))
+            time.sleep(0.001)
+    looks.append(resident_kib(node))
+    answers, most = asked.result(), {field: max(it[field] for it in looks) for field in looks[0]}
+    assert max(most["RssAnon"], most["VmHWM"] - most["RssFile"]) < LIMIT_MIB << 10
     assert {status for status, _ in answers} <= {200, 429}
     assert {json.loads(answer)["count"] for status, answer in answers[:-1] if status == 200} == {DOCUMENTS}
 
