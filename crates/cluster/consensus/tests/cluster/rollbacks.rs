@@ -438,6 +438,28 @@ async fn a_follower_that_comes_back_having_seen_more_stops_the_cluster_until_it_
     }
 }
 
+/// The second force stops its Raft, and there is no other voter whose requests could start that again.
+#[tokio::test(start_paused = true)]
+async fn a_lone_voter_whose_raft_has_stopped_recovers_by_itself() {
+    let mut cluster = named(1, 2, 0).await;
+    let old = cluster.image(1);
+    cluster.create(2, "late").await.unwrap();
+    sleep(MARKING).await;
+    cluster.put_back(1, old);
+    cluster.cut_off(&[2]);
+    cluster.start(1);
+    sleep(A_WHILE / 3).await;
+    cluster.log(1).force_recovery();
+    sleep(A_WHILE / 3).await;
+    cluster.cut_off(&[]);
+    cluster.expect_refusal([1], "node 2 has seen changes that the log has lost").await;
+    cluster.crash(2);
+    let before = cluster.log(1).last_entry();
+    cluster.log(1).force_recovery();
+    sleep(A_WHILE).await;
+    assert!(cluster.log(1).last_entry() > before, "it has not led again");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_replaced_lone_seed_founds_no_second_cluster() {
     for (peers, words) in [(vec![2], "none has all the changes"), (vec![], "node 2 has seen changes")] {
