@@ -59,7 +59,7 @@ The sweep grew one thing at a time, and a tester then found three faults that ne
 | Sums, 16,000 copies | 94, 2 | 78, 72 |
 | Fusions, filters on 240,000 documents | 24, 4 | 18, 4 |
 
-A reservation is free up to 64 KiB, which hides a filter on half a million documents. Reserving from the first byte would charge every small search several times, and get it refused on a full node. So only the attempts that find 64 shards at work have less, which is 16 KiB. The sweep spares each search of a batch 80 KiB for that.
+A reservation is free up to 64 KiB, which hides a filter on half a million documents. Reserving from the first byte would charge every small search several times, and get it refused on a full node. So only the attempts that find 64 shards at work have less, which is 16 KiB. The sweep spares each search of a batch 48 KiB for that. [With 80 it hid a bug](bugs/memory-and-time/bug-unproven-slices-are-in-no-room.md).
 
 All shards could wait in turn. But then one that is gone would be refused only after the others' wait, so up to 16 still wait side by side.
 

@@ -157,3 +157,18 @@ HTTP and the router alone take 40 in a refusal. TLS, the key and the audit log a
 
 For the same reason a refusal can't fall to the 18 µs that serving 90% at twice the rate would need. Over HTTP/1.1, three runs served 59, 73 and 83% at 1.25 times the rate, and 58, 55 and 61% at twice.
 Over HTTP/2 they served 113, 98 and 106%, and 72, 80 and 104%. At most 0.5% were late.
+
+## HTTP/1.1 at twice the rate, once more
+
+Before 0.10.0 we looked for a small cure, and found none. The node had one core of a crowded machine, and no LTO. Its closed loop gave 2,600 to 4,400 keyword searches a second from one run to the next.
+These are the runs whose closed loop was above 3,800. The others served 93 to 116%, which only shows that theirs met a bad moment.
+
+| | seconds | in time, % of the closed loop | late, % of those sent | most connections |
+|---|---|---|---|---|
+| HTTP/2 | 6 | 79, 70 | 0, 0 | under 10 |
+| HTTP/1.1 | 6 | 65, 34 | 1.1, 2.0 | 3,500, 4,900 |
+| HTTP/1.1 | 24 | 55, 57 | 0.1, 0.1 | 3,400, 4,700 |
+
+We had suspected that refusals close their connections, or that opening those is most of the loss. But their number levels off within two seconds, and four times as long a run serves no more.
+The core is busy throughout. The kernel has 22% of it, against 7% over HTTP/2, which sends many refusals in one packet. Copying has 5%, and no function of ours has 1%.
+So it is still the roofline above, and each refusal over HTTP/1.1 needs a read and a write of its own. Nothing was changed.

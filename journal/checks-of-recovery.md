@@ -60,4 +60,4 @@ These are the checks that CI leaves out. They ran unoptimised on a busy AMD Zen 
 |---|---|
 | `wider_moves_are_safe` | It passed, with 3.2 million states in eight scenarios. |
 | `writes_stay_evident_beside_each_other_and_through_a_move` | It passed, with 2.2 million states. |
-| `no_two_faults_change_an_answer` | Two of its three scopes passed, with 5.3 million states. The one with a third shard was stopped unfinished after 80 minutes of CPU. It needs an optimised build. |
+| `no_two_faults_change_an_answer` | Two of its three scopes passed, with 5.3 million states. The one with a third shard was stopped unfinished after 80 minutes of CPU. [Smaller ones](search-protocol.md#two-faults-and-a-third-shard) have replaced it. |

@@ -50,12 +50,20 @@ The mix on the larger shards may have lost 3%. [A bulk load lost more](limits-on
 | `resent_load_calls_a_live_document_purged` | The resend of every list in `tests/test_resends.py` |
 | `rewritten_unmarked_document_stays_withheld` | `test_a_document_that_was_deleted_with_a_mark_and_written_again_is_disclosed`. Such a document now needs `--released`, like any that ended with a mark. |
 
+## Second readings
+
+| change | as strict as before? |
+|---|---|
+| `more_documents_behind_filters` lets the node settle before each batch | Yes. Without the reservations for filters, four of its kinds fail. |
+| The sweep spared each search of a batch 80 KiB in place of 48 | No. It passed without the reservation for shards, and hid [a bug](bugs/memory-and-time/bug-unproven-slices-are-in-no-room.md). It is 48 again. |
+| The two tests of a split in a busy cluster | Yes, for the new rule, which gives a split a tenth of all cores. They caught six planted mistakes. One failed under `cargo test`, beside a test that leaves pressure behind, since a job that owed nothing counted microseconds as a pause. It no longer does. |
+| In the model of ownership, a site's own claim of the archive doesn't outrank its claim of a record | Yes, and it is the program's rule. But no promise covered the refusal that came with it, for an owner whose force has lost a pointer. One does now. |
+
 ## Checks that are still short
 
-- The model check with two faults and a third shard was stopped unfinished after 114 minutes of CPU in an optimised build. It needs a smaller scope.
-- `busy_voters_replace_a_slow_leader_at_their_first_try` took at most 428 ms of its 500 on 212 seeds with three voters. Five voters were not tried, and the one stall of a voter's log is still unexplained.
-- `more_documents_behind_filters` failed once on a crowded machine. One batch had 256 MB more reserved than usual, as a merge does, and the next had 28 MB too much on its heap. It now lets the node settle before each batch, with the same bounds. No second reader has seen that.
-- No second reader has seen the two tests that replace `a_busy_cluster_pauses_only_work_in_spare_time_and_that_still_ends`, the spare memory in the sweep of batches, or the last change to the model of ownership.
+- The model check has two faults and a third shard only [in small scopes](search-protocol.md#two-faults-and-a-third-shard).
+- `busy_voters_replace_a_slow_leader_at_their_first_try` has [little to spare](explicit-founding.md#a-slow-read-that-was-no-regression): the worst of 2,176 other seeds took 463 ms of its 500.
+- The merge that follows a load can fall into one of the eleven batches of `more_documents_behind_filters`, and its reservation then hides whatever that one leaves unreserved.
 - Second readers found three tests of loads narrower since `override` is needed for an earlier text: the resend from 0.8.0, the random loads of `test_import_keeps_tags.py`, and an upload in `test_sign_on.py`. Each has its first case again, beside the one with the flag. Two of those now end in `different`, and assert that the text stays: a record that could undo a redaction is left out before the older refusal is reached.
 
 ## Leads

@@ -69,3 +69,13 @@ The tests of foreign disks all passed at once, and proved less: the file now ref
 `busy_voters_replace_a_slow_leader_at_their_first_try` failed with 504 ms of 500 for one seed, while reading and writing `cluster-id` were steps of their own. Each simulated step draws a random number, so all
 later delays had moved. The election did succeed at its first try, after 233 ms. One voter then missed a burst of thirty entries, and its log stood still for over half a second. The tests' settings compact
 after sixteen entries and send pieces of 1 KiB, which is the likely cause. The file is now read and written together with `identity`, which leaves the test's draws as they were. Another change of the draws can meet that case again.
+
+That guess was later confirmed. The new leader commits the waiting writes at once and compacts them, so a voter that missed them gets a snapshot, at 1 KiB for each round trip. These are 300 seeds with five voters:
+
+| | seeds in which a healthy voter's log stood still for 300 ms | longest, ms | longest read, ms |
+|---|---|---|---|
+| The tests' settings | 18 | 730 | 458 |
+| The program's pieces of 1 MiB | 0 | 135 | 458 |
+| The program's 10,000 entries before a compaction | 0 | 120 | 458 |
+
+So the program's settings have no such stall. The test is unchanged. No read took over 463 ms on 1,500 other seeds with three voters, or on 676 with five.

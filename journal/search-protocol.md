@@ -100,3 +100,17 @@ thought of this case and dismissed it, since the same request means the same sna
 for a replica that gets that wrong, and a rule that holds only while it isn't needed is none. Now every
 frame of hits names its basis, for about 35 bytes. The same check then passed (71,092,532 states, 56
 CPU minutes). It is kept as an ignored test, and the case itself as a quick one.
+
+### Two faults and a third shard
+
+A second fault multiplies the states by 200 to 350. With one, the five documents on three shards have 397,000, so the check with two was stopped unfinished twice. Four smaller scopes replace it.
+Two of them begin when the first cutoff has been sent, so they have no fault before that. One replica in place of two saved nothing, and an empty shard alone too little.
+
+| scope | states |
+|---|---|
+| A document in each shard, and the best one or two | 1,019,622 and 1,027,943 |
+| A cutoff is on its way | 18,112,121 |
+| The last cutoff is on its way | 9,501,065 |
+
+All pass. With the two scopes of two shards they took 22 minutes of CPU in an optimised build, and under six minutes on six busy cores. In each, a coordinator that ignores the floor of the third shard's second attempt
+serves a wrong answer with two faults, and none with one. Pages of hits and estimates that are too high meet a third shard with only one fault.

@@ -224,6 +224,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A collection that was opened during drains had one replica](log-and-replicas/bug-opened-with-one-replica.md)
 - [A recovering voter refused on another's alarm, and didn't record it](log-and-replicas/bug-recovering-voter-marks-no-alarm.md)
 - [A lone voter without marks took its own call for another node's](log-and-replicas/bug-lone-voter-heeds-its-own-call.md)
+- [`go-on-without` failed, and never named the voter that it lacked](log-and-replicas/bug-failing-voter-is-never-named.md)
 - [A salvage prefers a history with a gap](log-and-replicas/bug-salvage-prefers-a-history-with-a-gap.md)
 - [A force reported success, and no leader came](log-and-replicas/bug-force-without-a-candidate.md)
 - [A link that lost only large packets was never gone round](log-and-replicas/bug-link-loses-large-packets.md)
@@ -989,6 +990,8 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [Six kinds of read took more memory than they reserved](memory-and-time/bug-unreserved-in-the-sweep.md)
 - [The first batch after a write to many shards passes the memory limit, and finds no live replica](memory-and-time/bug-batch-after-a-write-to-many-shards.md)
 - [A batch among copies passes the memory limit](memory-and-time/bug-survivors-of-a-batch-are-in-no-room.md)
+- [A batch among many copies still passed its reservations](memory-and-time/bug-unproven-slices-are-in-no-room.md)
+- [A test took evicted files for a node's own memory](memory-and-time/bug-evicted-files-pass-for-heap.md)
 - [Filtered batches pass the memory limit](memory-and-time/bug-filters-of-a-batch-are-in-no-room.md)
 - [The excerpt for `NOT W/n` is `too_large`, or shows what a nested proximity rules out](memory-and-time/bug-excerpt-of-an-exclusion-is-too-large.md)
 - [The look for copies read a segment hundreds of times](memory-and-time/bug-look-for-copies-runs-away.md)

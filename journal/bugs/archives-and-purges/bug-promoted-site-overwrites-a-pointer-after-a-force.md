@@ -4,7 +4,7 @@
 
 **Found by** a model that tested the archives.
 
-**Cause.** The check of lost stretches had just been removed, and a record's owner was asked nothing about writes elsewhere. The model of ownership exempts an owner too.
+**Cause.** The check of lost stretches had just been removed, and a record's owner was asked nothing about writes elsewhere. The model of ownership exempted an owner too, and now fails without this fix.
 
 **Fix.** An owner whose log has lost that ending is refused like any other cluster, until it restores those writes or gives `--take-over`.
 

@@ -24,4 +24,16 @@ Five more cures were taken out, by a switch in one optimised build, and their ei
 | [A purge before a gap](bug-salvage-purge-before-a-gap.md) | 160269020 | `a_purge_before_a_gap_counts_only_if_every_history_has_it` |
 | [Copies of a part are joined](bug-salvage-tied-copies.md) | 160094077 | `a_patch_that_one_node_has_erased_for_lack_of_its_note_is_salvaged_from_the_others`, which passed without the cure until it read the disks in each order |
 
-No staged test was looked for, or written, for the paused voter (294), the file that a crash left (295992), the failing disk in a roll call (44000003) and the salvage of a deleted parent (130000022).
+## The rest, before 0.10.0
+
+Each of these tests failed with its cure taken out. Those for 295992 and 4200005999 existed, and the others are new.
+
+| cure | seed | staged test |
+|---|---|---|
+| A jump of the clock is no removal | 294 | `a_long_pause_makes_no_voter_stop_raft` |
+| Every stop of Raft is followed by a survey | 294 | `a_lone_voter_whose_raft_has_stopped_recovers_by_itself`. With three voters it passed without the cure. |
+| An erasure waits for the files that a crash left | 295992 | `an_erasure_ends_only_once_the_files_that_a_crash_left_are_gone` |
+| A worse log is compared with the notes | 44000003 | `a_voter_with_the_best_log_and_a_failing_disk_holds_up_no_roll_call`, which led to [another bug](bug-failing-voter-is-never-named.md) |
+| A deleted parent's chain is computed from its children | 130000022 | `the_lost_notes_of_a_shard_follow_its_children_once_it_is_deleted` |
+| [A lone voter's own call](bug-lone-voter-heeds-its-own-call.md) | 4200005999 | `a_lone_voter_of_version_6_without_marks_does_not_take_its_own_call_for_anothers` |
+| [A whole history wins a tie](bug-salvage-prefers-a-history-with-a-gap.md) | 4400004439 | `a_whole_history_comes_before_one_with_a_gap_that_ends_at_the_same_write` |
