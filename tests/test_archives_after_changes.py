@@ -231,9 +231,16 @@ def test_a_stray_file_hides_no_missing_mount(own_cluster, stray):
     cluster.run("collection", "close", case.name, "--archive", "mount/cold")
 
 
-@KNOWN_ISSUE
-@pytest.mark.parametrize("is_upgraded, strays", [(False, 257), (True, 1)])
-def test_no_number_of_stray_files_hides_a_missing_mount(previous, tmp_path, is_upgraded, strays):
+@pytest.mark.parametrize(
+    "closes, is_upgraded, strays",
+    [
+        (True, False, 257),
+        (True, True, 1),
+        (False, True, 1),
+        *(pytest.param(*it, marks=KNOWN_ISSUE) for it in [(True, True, 257), (False, False, 257)]),
+    ],
+)
+def test_no_number_of_stray_files_hides_a_missing_mount(previous, tmp_path, closes, is_upgraded, strays):
     program = previous if is_upgraded else PROGRAM
     with Cluster(tmp_path / "cluster", 1, program) as cluster:
         case = Case(cluster, shards=1)
@@ -245,9 +252,9 @@ def test_no_number_of_stray_files_hides_a_missing_mount(previous, tmp_path, is_u
         Path("mount").mkdir()
         for number in range(strays):
             Path(f"mount/{number}.log").touch()
-        promise(
-            command(cluster, PROGRAM, "collection", "close", case.name, "--archive", "mount/cold")[0] != 0
-        )
+        words = [*(["collection", "close", case.name] if closes else ["backup"]), "--archive", "mount/cold"]
+        promise("Is it mounted?" in command(cluster, PROGRAM, *words)[1])
+        cluster.run(*words, "--new-archive")
 
 
 @pytest.mark.parametrize("restorer", ["0.9.0", "this release"])

@@ -80,8 +80,11 @@ def test_a_replaced_site_changes_neither_archive(sites, archive, change, has_fol
     assert [recorded(apart), recorded(apart, "cold")] == [("elsewhere", ["case-1"]), ("closed", ["case-1"])]
 
 
-@KNOWN_ISSUE
-def test_a_replaced_site_releases_no_hold_in_an_archive_that_the_promotion_could_not_reach(sites):  # noqa: F811
+@pytest.mark.parametrize(
+    "change",
+    ["release", "drop", *(pytest.param(it, marks=KNOWN_ISSUE) for it in ("release while cut off", "opening"))],
+)
+def test_a_replaced_site_releases_no_hold_in_an_archive_that_the_promotion_could_not_reach(sites, change):  # noqa: F811
     apart, other = Case(sites.first), Case(sites.first)
     with sites.following():
         sites.back_up(apart, other)
@@ -90,9 +93,19 @@ def test_a_replaced_site_releases_no_hold_in_an_archive_that_the_promotion_could
     Path("cold").rename("unplugged")
     sites.second.run("collection", "promote", "--all")
     Path("unplugged").rename("cold")
+    if change == "opening":
+        sites.first.run("collection", "open", apart.name)
+        command(sites.first, PROGRAM, "backup", *COLD)
     apart.ok("DELETE", "/holds/case-1")
-    sites.first.spawn("backup", *COLD).communicate()
+    if change == "drop":
+        apart.ok("DELETE", "")
+    if "cut off" in change:
+        Path("archive").rename("unplugged")
+    for archive in "cold", "new":
+        command(sites.first, PROGRAM, "backup", "--archive", archive)
     promise(recorded(apart, "cold") == ("closed", ["case-1"]))
+    sites.first.run("backup", *COLD, "--take-over")
+    assert recorded(apart, "cold")[1] == []
 
 
 def test_going_back_shuts_the_second_site_out_of_what_it_has_closed_apart(sites, tmp_path):  # noqa: F811

@@ -5,10 +5,11 @@ from pathlib import Path
 
 import pytest
 
+from archive_reader import manifest_of
 from known_issues import KNOWN_ISSUE, promise
 from support import PROGRAM, Cluster, eventually
 from test_archives import Case
-from test_archives_after_changes import command
+from test_archives_after_changes import command, must
 from test_matters_closed_apart import COLD, close_apart, holds
 from test_owners_of_backups import TRUST, close, recorded
 from test_runbook import force_recovery, replace_disks
@@ -37,6 +38,26 @@ def test_a_drop_between_two_promotions_is_recorded(sites, promotes_the_rest):  #
     assert recorded(early) == ("dropped", [])
 
 
+@pytest.mark.parametrize("was_killed", [True, False])
+def test_a_drop_between_two_promotions_is_recorded_after_going_back(sites, tmp_path, was_killed):  # noqa: F811
+    early, other = cases = [Case(sites.first) for _ in range(2)]
+    with sites.following():
+        sites.back_up(*cases)
+    if was_killed:
+        Path("archive/.promoted.0000000000000007-0123456789abcdef").touch()
+    sites.second.run("collection", "promote", "--all")
+    for case in cases:
+        case.ok("DELETE", "")
+    back = Sites(sites.second, sites.first, tmp_path / "back")
+    with back.following():
+        back.back_up(*map(sites.copy, cases))
+    sites.first.run("collection", "promote", early.name, *TRUST)
+    early.ok("DELETE", "")
+    sites.first.run("collection", "promote", "--all", *TRUST)
+    sites.first.run("backup", *ALL)
+    assert [recorded(early), recorded(other)] == [("dropped", []), ("open", [])]
+
+
 @pytest.mark.parametrize("has_other_disk", [True, False])
 def test_a_backup_misses_a_restored_matters_only_copy_although_disks_take_turns(sites, has_other_disk):  # noqa: F811
     close(case := Case(sites.first))
@@ -60,26 +81,52 @@ def test_a_new_archive_in_place_of_a_lost_one_names_the_matters_that_were_closed
     assert f"{case.name}: it was closed into the archive that this one replaces" in said
 
 
-@KNOWN_ISSUE
-def test_every_backup_misses_a_matter_whose_archive_was_lost_and_replaced(sites):  # noqa: F811
-    Case(sites.first)
-    close(Case(sites.first))
-    shutil.rmtree("archive")
-    sites.first.refuse("backup", *ALL, "--new-archive")
-    promise(command(sites.first, PROGRAM, "backup", *ALL)[0] != 0)
-
-
-@pytest.mark.parametrize("is_closed_again", [True, pytest.param(False, marks=KNOWN_ISSUE)])
-def test_a_restored_closed_matter_lets_disks_take_turns(sites, is_closed_again):  # noqa: F811
+@pytest.mark.parametrize("first_use", ["backup", "closing"])
+def test_every_backup_misses_a_matter_whose_archive_was_lost_and_replaced(sites, first_use):  # noqa: F811
+    other = Case(sites.first)
     close(case := Case(sites.first))
-    sites.second.run("restore", *ALL, *TRUST)
-    sites.second.run("backup", *ALL)
-    if is_closed_again:
+    shutil.rmtree("archive")
+    if first_use == "backup":
+        sites.first.refuse("backup", *ALL, "--new-archive")
+    else:
+        sites.first.run("collection", "close", other.name, *ALL, "--new-archive")
+    for _ in range(2):
+        assert f"{case.name}: it was closed into the archive" in sites.first.refuse("backup", *ALL)
+    case.ok("DELETE", "")
+    sites.first.run("backup", *ALL)
+
+
+@pytest.mark.parametrize("past", ["closed", "restored", "restored and closed again", "promoted"])
+def test_a_closed_matter_lets_disks_take_turns_and_is_missed_on_its_own(sites, past):  # noqa: F811
+    def swap(out: str, into: str) -> None:
+        Path("archive").rename(out)
+        Path(into).mkdir(exist_ok=True)
+        Path(into).rename("archive")
+
+    close(case := Case(sites.first))
+    cluster = sites.first if past == "closed" else sites.second
+    if past == "promoted":
+        with sites.following():
+            sites.back_up(case)
+        cluster.run("collection", "promote", "--all")
+    elif past != "closed":
+        cluster.run("restore", *ALL, *TRUST)
+    cluster.run("backup", *ALL)
+    if "again" in past:
         close(sites.copy(case))
-    Path("archive").rename("home")
-    assert case.name in sites.second.refuse("backup", *ALL, "--new-archive")
-    code, said = command(sites.second, PROGRAM, "backup", *ALL)
-    promise(code == 0, said)
+    swap("A", "B")
+    assert "--takes-turns" in cluster.refuse("backup", *ALL, "--new-archive")
+    for out, into in ["BA", "AB"]:
+        cluster.run("backup", *ALL, "--takes-turns")
+        cluster.run("backup", *ALL)
+        swap(out, into)
+    cluster.run("backup", *ALL)
+    # The word is of the disks that there were, and not of their replacements.
+    swap("B", "C")
+    assert case.name in cluster.refuse("backup", *ALL, "--new-archive")
+    swap("C", "A")
+    shutil.rmtree(case.folder)
+    assert "its manifest is missing" in cluster.refuse("backup", *ALL)
 
 
 @KNOWN_ISSUE
@@ -103,7 +150,6 @@ def test_a_matter_is_closed_apart_again_after_going_back(sites, tmp_path):  # no
     promise(code == 0, said)
 
 
-@KNOWN_ISSUE
 def test_a_rebuilt_site_is_promoted_beside_a_held_matter_that_stayed_apart(sites, tmp_path):  # noqa: F811
     apart, other = Case(sites.first), Case(sites.first)
     with sites.following():
@@ -115,8 +161,7 @@ def test_a_rebuilt_site_is_promoted_beside_a_held_matter_that_stayed_apart(sites
         back = Sites(sites.second, rebuilt, tmp_path / "back")
         with back.following():
             back.back_up(sites.copy(other))
-        code, said = command(rebuilt, PROGRAM, "collection", "promote", "--all", *TRUST)
-        promise(code == 0, said)
+        rebuilt.run("collection", "promote", "--all", *TRUST)
 
 
 def test_a_hold_that_is_released_after_an_opening_does_not_return(sites):  # noqa: F811
@@ -254,3 +299,53 @@ def test_a_rehearsal_on_a_copy_of_the_archive_leaves_the_real_separate_one_alone
     code, said = command(sites.first, PROGRAM, "backup", *ALL)
     promise(code == 0, said)
     assert recorded(apart, "cold") == ("closed", ["case-1"])
+
+
+@pytest.mark.parametrize("has_lost", ["nothing", "a write", "a hold"])
+def test_the_keys_are_taken_from_a_clusters_own_archive_after_a_force(own_cluster, has_lost):
+    case, words = Case(own_cluster, shards=1), [*ALL, "--with-access"]
+    wait_for_last_node(case, case.write("a"))
+    own_cluster.stop(2)
+    own_cluster.run("key", "create", "reader", "--role", "read", "--collections", case.name)
+    if has_lost == "a write":
+        case.write("b")
+    if has_lost == "a hold":
+        case.ok("PUT", "/holds/case-1")
+    own_cluster.run("backup", *words)
+    lose_the_majority(own_cluster)
+    code, said = command(own_cluster, PROGRAM, "restore", *words)
+    assert (code == 0) == (has_lost == "nothing"), said
+    assert "reader" in own_cluster.run("key", "list")
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+def test_nodes_of_0_9_are_given_nothing_of_a_closed_matter(previous, tmp_path, is_named):
+    with Cluster(tmp_path / "first", 1, previous) as first, Cluster(tmp_path / "second", 1, previous) as second:
+        closed, other = Case(first), Case(first)
+        closed.ok("PUT", "/holds/case-1")
+        must(first, previous, "collection", "close", closed.name, *ALL)
+        must(first, previous, "backup", *ALL)
+        Path("signers.json").write_text(first.http.get(f"{first.urls[0]}/v1/signers").text)
+        words = ["restore", *[closed.name, other.name] * is_named, *ALL, *TRUST]
+        code, said = command(second, PROGRAM, *words)
+        assert code == 1 and "Upgrade them first" in said, said
+        assert [Case(second, it.name).found() for it in (closed, other)] == ["not_found", []]
+        must(second, previous, "restore", closed.name, *ALL, *TRUST)
+        assert holds(Case(second, closed.name)) == ["case-1"]
+
+
+@pytest.mark.parametrize("trust", ["list", "key"])
+def test_a_whole_restore_leaves_out_what_an_earlier_cluster_has_dropped(sites, tmp_path, trust):  # noqa: F811
+    dropped, kept = sorted((Case(sites.first) for _ in range(2)), key=lambda it: it.name)
+    sites.first.run("backup", *ALL)
+    sites.second.run("restore", *ALL, *TRUST)
+    sites.copy(dropped).ok("DELETE", "")
+    with Cluster(tmp_path / "third", 1) as third, Cluster(tmp_path / "fourth", 1) as fourth:
+        sites.second.run("backup", *ALL)
+        Sites(sites.second, third, tmp_path / "3")
+        third.run("restore", *ALL, *TRUST)
+        third.run("backup", *ALL)
+        Sites(third, fourth, tmp_path / "4")
+        flags = TRUST if trust == "list" else ["--signer", manifest_of(kept.folder)["seal"]["signer"]]
+        fourth.run("restore", *ALL, *flags)
+        assert [Case(fourth, it.name).found() for it in (dropped, kept)] == ["not_found", []]

@@ -8,8 +8,20 @@ use tideline_model::{ErrorCode, Snapshot};
 
 use crate::names::{add_uploads, last_write_in};
 use crate::plan::{ask, plan, repeat};
+use crate::reader::Reader;
 use crate::store::Archive;
 use crate::wire::{Dropped, PlanRequest};
+
+impl Reader {
+    pub(crate) fn owes_erasure(&self) -> bool {
+        self.manifest().is_some_and(|it| it.runs.iter().any(|run| run.owes_erasure))
+    }
+
+    /// The listed files have nothing that a purge up to this write erases.
+    pub(crate) fn erased_through(&self) -> Snapshot {
+        if self.owes_erasure() { Snapshot(0) } else { self.seal().last_write }
+    }
+}
 
 /// Fails if the archive may hold content that was purged from a collection which the cluster has since dropped. Returns
 /// `false` if the key may not ask about that name.
@@ -52,8 +64,7 @@ async fn describe(archive: &Archive, collection: &str) -> Result<Dropped> {
     let mut leftovers = archive.files(collection).await?;
     reader.files().iter().for_each(|(name, _)| _ = leftovers.remove(name));
     add_uploads(&mut leftovers, reader.files().into_iter().map(|it| it.0));
-    let owes_erasure = reader.manifest().is_some_and(|it| it.runs.iter().any(|run| run.owes_erasure));
-    let listed = if owes_erasure { Snapshot(0) } else { reader.seal().last_write };
+    let listed = reader.erased_through();
     let erased_through = leftovers.keys().filter_map(|name| last_write_in(name)).fold(listed, Snapshot::min);
     Ok(Dropped { created: Some(reader.seal().created), erased_through, lost: reader.seal().lost.clone() })
 }

@@ -3,22 +3,22 @@
 //! The ending is signed, and goes into a new record with the same manifest. The backup itself stays as it is, whatever its
 //! version, and still restores and verifies. A later backup's record has no ending.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tideline_api::{Closure, Ending, Seal};
 use tideline_client::{CollectionBody, Failover, Failure};
 use tideline_model::{Digest, ErrorCode, Snapshot};
 
+use crate::disks::Role;
 use crate::manifest::MANIFEST;
 use crate::names::ENDING;
 use crate::ownership::{Intent, goes_on_to_home};
-use crate::plan::{ask, repeat, site_of, take_step};
+use crate::plan::{ask, note_copy, plan, repeat, site_of, take_step};
 use crate::reader::Reader;
 use crate::record::Standing;
-use crate::series::Overtaken;
-use crate::standing::{MOST_TRIES, Wish};
+use crate::standing::{TAKES_TURNS, Wish, unless_overtaken};
 use crate::store::{Archive, is_of_store};
 use crate::trust::Trust;
-use crate::wire::Step;
+use crate::wire::{CopyStage, Step};
 
 /// Releases up to 0.9.0 kept an ending in a file of this name.
 fn file_name(seal: &Seal) -> String {
@@ -100,38 +100,20 @@ impl<'a> Endings<'a> {
         closed: Option<&CollectionBody>,
         archive: &Archive,
     ) -> Result<Option<Ending>> {
-        let location = closed.and_then(|it| it.archive.as_ref());
-        let is_home = location.is_some_and(|it| archive.is_home_of(name, it));
-        let recorded = self.record_in(name, closed, archive, is_home).await?;
-        // Nothing tells a lost archive from a disk that will have its turn again, so this fails only once.
-        if !is_home && location.is_some_and(|it| archive.is_new_at(it)) {
-            let last_write = sound_backup(archive, name).await?.map(|it| it.seal().last_write);
+        let role = closed.map_or(Role::Other, |it| archive.role_for(it));
+        let recorded =
+            unless_overtaken(|| self.try_to_record(name, closed, archive, role == Role::Home)).await?;
+        if let Some(closed) = closed.filter(|_| role == Role::Replacement) {
             ensure!(
-                last_write == closed.map(|it| it.snapshot),
-                "it was closed into the archive that this one replaces. Keep that, or else its only copy is lost. Later \
-                 backups won't say so again"
+                archive.has_last_write_of(closed).await?,
+                "it was closed into the archive that this one replaces. If that is lost, so is its only copy: copy its folder \
+                 here if you have it, or else drop it. {TAKES_TURNS}"
             );
         }
         Ok(recorded)
     }
 
     /// `is_home` says that the archive must have all of a closed collection's writes.
-    async fn record_in(
-        &self,
-        name: &str,
-        closed: Option<&CollectionBody>,
-        archive: &Archive,
-        is_home: bool,
-    ) -> Result<Option<Ending>> {
-        for _ in 0..MOST_TRIES {
-            match self.try_to_record(name, closed, archive, is_home).await {
-                Err(error) if error.is::<Overtaken>() => {}
-                recorded => return recorded,
-            }
-        }
-        bail!(Overtaken)
-    }
-
     async fn try_to_record(
         &self,
         name: &str,
@@ -140,7 +122,10 @@ impl<'a> Endings<'a> {
         is_home: bool,
     ) -> Result<Option<Ending>> {
         let Some(reader) = sound_backup(archive, name).await? else {
-            ensure!(!is_home, "it was closed into this archive, but its manifest is missing or damaged");
+            ensure!(
+                !is_home,
+                "it was closed into this archive, but its manifest is missing or damaged. {TAKES_TURNS}"
+            );
             return Ok(None);
         };
         let current = reader.sound_ending().await?.filter(|ending| {
@@ -159,6 +144,13 @@ impl<'a> Endings<'a> {
             Some(standing) => _ = reader.succeed(Standing { ending: ending.clone(), ..standing }).await?,
             None if can_stay => _ = reader.settled().await?,
             None => {}
+        }
+        let is_closed_and_ours =
+            closed.is_some() && (can_stay || ending.as_ref().is_some_and(|it| it.closure.is_some()));
+        if is_closed_and_ours && archive.is_unnoted_for(name) {
+            let erased_through = reader.erased_through();
+            let plan = &plan(self.nodes, name, archive).await?;
+            note_copy(self.nodes, (name, plan), archive, (CopyStage::Continued, erased_through)).await?;
         }
         if current.is_some() || ending.as_ref().is_some_and(|it| it.closure.is_some()) {
             closed.map_or(Ok(()), |closed| require_purges(&reader, closed))?;
@@ -181,7 +173,8 @@ impl<'a> Endings<'a> {
             if !named.is_at(location) {
                 self.require_right_to(&closed.name, named).await?;
             }
-            self.record_in(&closed.name, Some(closed), &own(location)?, true).await
+            let own = &own(location)?;
+            unless_overtaken(|| self.try_to_record(&closed.name, Some(closed), own, true)).await
         };
         let stored = stored
             .await
@@ -219,9 +212,8 @@ fn describes(closure: &Closure, seal: &Seal, closed: &CollectionBody) -> bool {
 }
 
 fn require_purges(reader: &Reader, closed: &CollectionBody) -> Result<()> {
-    let owes_erasure = reader.manifest().is_some_and(|it| it.runs.iter().any(|run| run.owes_erasure));
     ensure!(
-        !owes_erasure && closed.last_purge <= reader.seal().last_write,
+        !reader.owes_erasure() && closed.last_purge <= reader.seal().last_write,
         "it was closed before its purge at write {} had reached this archive. Open it, back it up and close it again, or \
          move its folder out of the archive",
         closed.last_purge
@@ -230,7 +222,7 @@ fn require_purges(reader: &Reader, closed: &CollectionBody) -> Result<()> {
 }
 
 /// No restore can bring back a collection whose manifest is unsound.
-async fn sound_backup(archive: &Archive, collection: &str) -> Result<Option<Reader>> {
+pub(crate) async fn sound_backup(archive: &Archive, collection: &str) -> Result<Option<Reader>> {
     let Ok(Some(reader)) = Reader::decode(archive, collection, &archive.newest(collection, MANIFEST).await?)
     else {
         return Ok(None);

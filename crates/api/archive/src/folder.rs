@@ -53,7 +53,7 @@ pub fn bare_around<'a>(real: &'a Path, most_strays: usize, records: &[&str]) -> 
     real.ancestors().take_while(|it| is_bare(it, &mut { most_strays }, records)).last()
 }
 
-fn is_bare(folder: &Path, room: &mut usize, records: &[&str]) -> bool {
+pub fn is_bare(folder: &Path, room: &mut usize, records: &[&str]) -> bool {
     let device = |path: &Path| path.symlink_metadata().ok().filter(|it| it.is_dir()).map(|it| it.dev());
     let mut is_stray = |entry: fs::DirEntry| {
         let (path, name) = (entry.path(), entry.file_name());

@@ -31,7 +31,7 @@ pub async fn standing(
         if seal.lost.iter().any(|&(first, last)| (first..=last).contains(&old.through)) {
             local.newest = Knowledge::Lost;
         }
-        return Ok(StandingReply { site, local, dropped_at: None });
+        return Ok(StandingReply { site, local, dropped_at: None, archives: Vec::new() });
     }
     let request = &reader.ending_request();
     let reply = repeat(nodes, |node| ask(node, &old.collection, "ending", request)).await?;
@@ -49,7 +49,12 @@ pub async fn standing(
             };
         }
     }
-    Ok(StandingReply { site, local, dropped_at: Some(tideline_model::Snapshot(u64::MAX)) })
+    Ok(StandingReply {
+        site,
+        local,
+        dropped_at: Some(tideline_model::Snapshot(u64::MAX)),
+        archives: Vec::new(),
+    })
 }
 
 /// Such a node makes every key at once.

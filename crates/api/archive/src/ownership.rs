@@ -133,7 +133,7 @@ pub enum Refusal {
 }
 
 impl Knowledge {
-    fn is_seen(self) -> bool {
+    pub fn is_seen(self) -> bool {
         matches!(self, Self::Signed | Self::Taken)
     }
 }
@@ -254,6 +254,12 @@ pub fn is_passed_over(record: &Record, local: &Local) -> bool {
 /// replaced would release holds there, and nothing may have shut it out of that.
 pub fn goes_on_to_home(record: &Record, has_word: bool) -> bool {
     has_word || !record.is_of(Site::Other)
+}
+
+/// Whether a write would release a hold in an only copy that a promotion may have been unable to reach. Only the archive that
+/// was followed can then tell that this site has been replaced.
+pub fn needs_other_archives(record: &Record, local: &Local) -> bool {
+    record.state == State::Closed && local.missing_hold.is_some() && !record.is_of(Site::This)
 }
 
 /// What a cluster's log has of an archive's keys and grants.

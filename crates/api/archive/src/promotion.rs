@@ -205,6 +205,15 @@ pub async fn promote(nodes: &Failover, name: &str, is_drill: bool) -> Result<Col
 
 /// The cluster's collections that are still as a drill has left them.
 pub async fn left_from_drills(nodes: &Failover) -> Result<Vec<String>> {
+    Ok(past_of(nodes).await?.drills)
+}
+
+/// Whether the cluster is known to have no collection from a promotion or a drill. Release 0.9.0 has recorded neither.
+pub async fn has_no_promotion(nodes: &Failover) -> Result<bool> {
+    Ok(past_of(nodes).await?.has_no_promotion)
+}
+
+async fn past_of(nodes: &Failover) -> Result<Followers> {
     let request = FollowersRequest { archive: String::new(), further: Vec::new(), names_changed_at: None };
-    Ok(ask_cluster::<Followers>(nodes, ["restore", "followers"], &request).await?.drills)
+    Ok(ask_cluster(nodes, ["restore", "followers"], &request).await?)
 }

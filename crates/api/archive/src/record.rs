@@ -71,6 +71,17 @@ pub struct Root {
     pub id: String,
     /// Those that a backup of all collections has last named. Nothing signs them, so they count only if the log has them too.
     pub(crate) recipients: Recipients,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) other_disks: Option<OtherDisks>,
+}
+
+/// What the operator has said still exists, and takes turns with this archive at its location. Nothing else tells that from a loss.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct OtherDisks {
+    pub ids: BTreeSet<String>,
+    /// The last write of each closed collection on them whose archive's id the log doesn't have.
+    pub closed: BTreeMap<String, Snapshot>,
 }
 
 /// The archive that a command has found to be the right one.
@@ -80,12 +91,14 @@ pub(crate) struct Expected {
     pub(crate) record: Newest,
     /// Whether the root's recipients are those that this cluster has named.
     pub(crate) is_vouched_for: bool,
-    /// Whether the log knew nothing of it at this location before this look.
-    pub(crate) is_new: bool,
+    /// The ids that the location had before this one.
+    pub(crate) earlier_ids: BTreeSet<String>,
     /// The ids that the log has for this location. It has none before cluster version 8.
     pub(crate) logged_ids: BTreeSet<String>,
     /// Which of those has each closed collection, where the log knows that.
     pub(crate) homes: BTreeMap<String, String>,
+    /// The collections that the log knows it to have, from cluster version 8 on.
+    pub(crate) noted: Option<BTreeSet<String>>,
 }
 
 pub(crate) fn version_of(json: &[u8]) -> Result<u32> {

@@ -62,7 +62,9 @@ fn stored_seal(reader: &Reader) -> StoredSeal {
 
 /// The collection's backup, if a new one would keep all of its files and delete none. That reports any trouble.
 async fn renewable(archive: &Archive, name: &str, options: &BackupOptions) -> Option<Reader> {
-    let reader = archive.reader(name).await.ok().filter(|_| !options.mends)?;
+    // Only a backup makes a drop wait for this archive.
+    let reader =
+        archive.reader(name).await.ok().filter(|_| !options.mends && !archive.is_unnoted_for(name))?;
     let (manifest, mut files) = (reader.manifest()?, archive.files(name).await.ok()?);
     let is_renewable = manifest.files().all(|(name, file)| files.remove(&name) == Some(file.bytes))
         && files.keys().all(|name| kind_of(name).is_none())

@@ -7,7 +7,7 @@ use tideline_model::{Error, ErrorCode};
 
 use crate::fill::Filled;
 use crate::keys::KeyCounts;
-use crate::ownership::{Intent, Local, Record, Verdict, decide};
+use crate::ownership::{Intent, Local, Record, Tenure, Verdict, Writes, decide};
 use crate::plan::{describe, repeat};
 use crate::reader::Reader;
 use crate::standing::state_of;
@@ -111,6 +111,20 @@ pub async fn restore_ending(
     options.trust.require(nodes, reader).await?;
     taking.run(begin(&taking)).await?;
     Ok(Some(ending))
+}
+
+/// Whether the cluster serves the archive's very collection, with all its writes, and lacks no hold that it hasn't released.
+pub async fn has_all_of(nodes: &Failover, name: &str, archive: &Archive) -> Result<bool> {
+    let reader = archive.reader(name).await?;
+    if reader.ending().await?.is_some() {
+        return Ok(false);
+    }
+    let local = reader.compare(nodes, &reader.standing().await?, Intent::RecordEnd).await?.local;
+    let has_holds = local.missing_hold.is_none() || local.newest.is_seen();
+    Ok(local.tenure == Tenure::Open
+        && local.writes != Writes::Other
+        && has_holds
+        && !describe(nodes, name).await?.restoring)
 }
 
 /// Tells the cluster of the holds in an ending, since the collection's documents may come from another archive.

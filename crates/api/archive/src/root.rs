@@ -53,9 +53,25 @@ pub struct KnownArchives {
     pub is_used: bool,
     /// Whether it may have done so before it recorded that, and the doubt is reason enough to refuse a bare folder.
     pub may_be_used: bool,
+    /// For a closing, the nearest folder around it that has had an archive beneath it.
+    #[serde(default)]
+    pub used_folder: Option<String>,
     /// The collections that are closed into one of those ids, each with that.
     #[serde(default)]
     pub homes: BTreeMap<String, String>,
+    /// For each id there, the collections whose drops wait for that archive. There is no such list before cluster version 8.
+    #[serde(default)]
+    pub copies: Option<BTreeMap<String, BTreeSet<String>>>,
+    /// Whether the node has not answered, since it lacks the route.
+    #[serde(skip)]
+    pub is_of_0_9: bool,
+}
+
+impl KnownArchives {
+    fn only_id(&self) -> Option<&String> {
+        let ids = BTreeSet::from_iter(self.ids.iter().flatten().map(|it| &it.0));
+        ids.first().copied().filter(|_| ids.len() == 1)
+    }
 }
 
 impl ArchiveRequest {
@@ -72,13 +88,20 @@ impl Root {
         record.bytes.as_deref().map(decode).transpose().with_context(advice)
     }
 
-    fn new() -> Self {
+    /// An archive that has lost only its root gets its id back, since drops would else wait for one that no backup reaches.
+    fn new(lost_id: Option<&String>) -> Self {
         Self {
             version: VERSION,
-            id: format!("{:032x}", rand::random::<u128>()),
+            id: lost_id.cloned().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>())),
             recipients: Recipients::default(),
+            other_disks: None,
         }
     }
+}
+
+/// This may read a whole tree, which is worth it only before a new archive gets an only copy.
+fn has_lost_its_archives(folder: &str) -> bool {
+    folder::is_bare(Path::new(folder), &mut { usize::MAX }, &[ARCHIVE, MANIFEST])
 }
 
 fn digest_of(recipients: &Recipients) -> Option<String> {
@@ -134,12 +157,14 @@ impl Archive {
             known = from_version_7::ask(nodes, &ArchiveRequest { id, recipients, ..question }).await?;
         }
         self.first_id.get_or_init(|| root.id.clone());
+        let earlier = known.ids.iter().flat_map(|ids| ids.iter().take_while(|it| it.0 != root.id));
         Ok(Expected {
-            is_new: logged.iter().all(Option::is_none),
+            earlier_ids: earlier.map(|it| it.0.clone()).collect(),
             is_vouched_for: named.or(logged.into_iter().flatten().flatten().next())
                 == digest_of(&root.recipients),
             logged_ids: known.ids.into_iter().flatten().map(|it| it.0).collect(),
             homes: known.homes,
+            noted: known.copies.map(|mut it| it.remove(&root.id).unwrap_or_default()),
             root,
             record,
         })
@@ -150,23 +175,17 @@ impl Archive {
         self.expected.get().and_then(|it| it.logged_ids.get(&it.root.id)).cloned()
     }
 
-    /// Whether the collection, which is closed into that location, is in this very archive. Disks may take turns there.
-    /// If the log doesn't know which one has it, each must, since else none would miss it.
-    pub(crate) fn is_home_of(&self, name: &str, location: &str) -> bool {
-        let is_its_disk = |it: &Expected| it.homes.get(name).is_none_or(|id| *id == it.root.id);
-        self.is_at(location) && self.expected.get().is_none_or(is_its_disk)
+    /// Whether the log has yet to learn that this archive has some of the collection.
+    pub(crate) fn is_unnoted_for(&self, name: &str) -> bool {
+        self.expected.get().and_then(|it| it.noted.as_ref()).is_some_and(|it| !it.contains(name))
     }
 
-    /// Whether this archive has just taken the place of another at that location.
-    pub(crate) fn is_new_at(&self, location: &str) -> bool {
-        self.is_at(location) && self.expected.get().is_some_and(|it| it.is_new)
-    }
-
-    /// Has the cluster remember that there is an archive here, before it has written to that.
-    pub(crate) async fn note_reading(&self, nodes: &Failover) -> Result<()> {
+    /// Has the cluster remember that there is an archive here, before it has written to that. Returns `false` if its nodes
+    /// are of release 0.9.0.
+    pub(crate) async fn note_reading(&self, nodes: &Failover) -> Result<bool> {
         let note = async || {
-            from_version_7::ask(nodes, &ArchiveRequest { is_read: true, ..self.question()? }).await?;
-            anyhow::Ok(())
+            let request = ArchiveRequest { is_read: true, ..self.question()? };
+            anyhow::Ok(!from_version_7::ask(nodes, &request).await?.is_of_0_9)
         };
         self.is_noted_as_read.get_or_try_init(note).await.copied()
     }
@@ -196,7 +215,8 @@ impl Archive {
             let record = self.newest(ROOT, ARCHIVE).await?;
             let found = Root::decode(&record)?;
             self.require_known(found.as_ref(), question, known).await?;
-            let mut root = found.clone().unwrap_or_else(Root::new);
+            let mut root =
+                found.clone().unwrap_or_else(|| Root::new(known.only_id().filter(|_| record.is_lost)));
             if !recipients.is_empty() {
                 root.recipients = recipients.clone();
             }
@@ -223,7 +243,9 @@ impl Archive {
         let ids = BTreeSet::from_iter(known.ids.iter().flatten().map(|it| &it.0).chain(self.first_id.get()));
         let is_expected = match found {
             _ if !ids.is_empty() => found.is_some_and(|root| ids.contains(&root.id)),
-            None if known.is_used => !self.contents_of(self.folders().await?).await?.0.is_empty(),
+            None if known.is_used || known.used_folder.as_deref().is_some_and(has_lost_its_archives) => {
+                !self.contents_of(self.folders().await?).await?.0.is_empty()
+            }
             _ => true,
         };
         ensure!(
@@ -233,13 +255,11 @@ impl Archive {
             self.location,
             if found.is_some() { "holds another archive than any" } else { "lacks the archive" }
         );
-        // Mere doubt stops only a folder without any file. One that a command has made was no mount point.
-        let real = Path::new(question.real.as_ref().unwrap_or(&question.location));
-        let is_in_doubt = known.may_be_used && question.bare_folder.is_some();
-        let empty = is_in_doubt.then(|| folder::bare_around(real, 0, &[])).flatten();
-        if let Some(bare) = empty.filter(|&it| !folder::is_marked_as_made(it)).map(Path::display) {
+        // A folder that a command has made was no mount point.
+        let in_doubt = question.bare_folder.as_ref().filter(|_| known.may_be_used);
+        if let Some(bare) = in_doubt.filter(|it| !folder::is_marked_as_made(Path::new(it))) {
             bail!(
-                "{bare} is empty, as it would be without its mount, and nothing has recorded where this cluster's backups \
+                "{bare} is empty or nearly so, as it would be without its mount, and nothing has recorded where this cluster's backups \
                  went before its upgrade. Is it mounted? If this is to be a new archive, give --new-archive once"
             );
         }
@@ -294,7 +314,9 @@ mod from_version_7 {
     /// A node of release 0.9.0 lacks the route, and its cluster remembers nothing.
     pub async fn ask(nodes: &Failover, request: &ArchiveRequest) -> tideline_client::Result<KnownArchives> {
         match crate::plan::ask_cluster(nodes, ["backup", "archive"], request).await {
-            Err(failure) if failure.code() == Some(ErrorCode::NotFound) => Ok(KnownArchives::default()),
+            Err(failure) if failure.code() == Some(ErrorCode::NotFound) => {
+                Ok(KnownArchives { is_of_0_9: true, ..KnownArchives::default() })
+            }
             known => known,
         }
     }
@@ -311,12 +333,13 @@ mod tests {
         let archive = Archive::create(mount.to_str().unwrap()).unwrap();
         let (question, known, recipients) = Default::default();
         let (root, record) = archive.settle_root(&question, &known, &recipients).await.unwrap();
-        let (logged_ids, homes) = Default::default();
+        let (logged_ids, earlier_ids, homes) = Default::default();
         _ = archive.expected.set(Expected {
             root,
             record,
             is_vouched_for: true,
-            is_new: true,
+            earlier_ids,
+            noted: None,
             logged_ids,
             homes,
         });

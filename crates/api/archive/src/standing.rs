@@ -9,7 +9,9 @@ use tideline_client::Failover;
 use tideline_model::{ErrorCode, Snapshot};
 
 use crate::from_version_7;
-use crate::ownership::{Intent, Local, Record, Refusal, Site, State, Verdict, decide};
+use crate::ownership::{
+    Intent, Local, Record, Refusal, Site, State, Verdict, decide, goes_on_to_home, needs_other_archives,
+};
 use crate::plan::{ask, repeat, site_of};
 use crate::reader::Reader;
 use crate::record::{Owner, Standing};
@@ -22,6 +24,8 @@ const PROMOTED: &str = ".promoted";
 /// How often a command reads a record again, because another has added one meanwhile.
 pub(crate) const MOST_TRIES: usize = 8;
 pub(crate) const TAKE_OVER: &str = "run `tideline backup --take-over` if that cluster is gone for good";
+pub(crate) const TAKES_TURNS: &str =
+    "If it is on another disk that takes turns with this one, back up with --takes-turns once";
 
 impl Owner {
     /// A collection's owner, in an archive that has this one.
@@ -89,9 +93,10 @@ impl Archive {
     /// Keeps every other site from adding to the archive, unless this one does so already.
     pub(crate) async fn pass_to(&self, site: &str, after: Snapshot) -> Result<()> {
         let newest = self.newest(ROOT, PROMOTED).await?;
-        // A damaged record still has its number, which is no lower than its turn.
-        let owner = Owner { after, turn: newest.number + 1, ..Owner::new(site, None) };
         let known = newest.bytes.as_ref().and_then(|json| serde_json::from_slice::<Owner>(json).ok());
+        // A damaged record still has its number, which is no lower than its turn.
+        let turn = known.as_ref().map_or(newest.number, |it| it.turn).saturating_add(1);
+        let owner = Owner { after, turn, ..Owner::new(site, None) };
         let known = known.filter(|it| it.site == owner.site);
         if known.is_none() || !newest.is_settled() {
             self.append(ROOT, PROMOTED, &newest, serde_json::to_vec_pretty(&known.unwrap_or(owner))?).await?;
@@ -182,7 +187,8 @@ impl Reader {
     /// this fails if it must.
     pub(crate) async fn next_standing(&self, nodes: &Failover, wish: Wish) -> Result<Option<Standing>> {
         let (standing, archive_owner) = (self.standing().await?, self.archive.owner().await?);
-        let StandingReply { site, local, dropped_at } = self.compare(nodes, &standing, wish.intent).await?;
+        let StandingReply { site, local, dropped_at, archives } =
+            self.compare(nodes, &standing, wish.intent).await?;
         let own_owner = standing.owner_under(archive_owner.as_ref());
         let owner = own_owner.or(archive_owner.as_ref());
         let record = Record {
@@ -191,6 +197,10 @@ impl Reader {
             ..standing.seen_from(&site, archive_owner.as_ref())
         };
         let owner = match decide(&record, &local, wish.intent, wish.takes_over) {
+            Verdict::Write if needs_other_archives(&record, &local) => {
+                self.require_no_successor(&site, &archives, wish.takes_over).await?;
+                own_owner.cloned()
+            }
             Verdict::Write => own_owner.cloned(),
             Verdict::TakeOver => Some(Owner::new(&site, archive_owner.as_ref())),
             Verdict::Take | Verdict::Leave => return Ok(None),
@@ -198,6 +208,35 @@ impl Reader {
             Verdict::Refuse(refusal) => return Err(self.refusal(refusal, owner, standing.ending.as_ref())),
         };
         Ok(Some(Standing { ending: None, owner }))
+    }
+
+    /// Fails if another site has been promoted with one of these archives, in which the record points to this one. It will rely
+    /// on this copy's holds. An archive that can't be read may be lost, and stops nothing.
+    async fn require_no_successor(&self, site: &str, archives: &[String], takes_over: bool) -> Result<()> {
+        let successor_in = async |location: &str| {
+            let other = Archive::open(location)?;
+            let (standing, of_all) =
+                (other.reader(&self.seal().collection).await?.standing().await?, other.owner().await?);
+            let closure = standing.ending.as_ref().and_then(|it| it.closure.as_ref());
+            // The record of a collection that was idle before its closing has all the writes, and names no archive.
+            let points_here =
+                closure.is_some_and(|it| it.elsewhere.as_ref().is_none_or(|it| self.archive.is_at(it)));
+            let is_replaced =
+                points_here && !goes_on_to_home(&standing.seen_from(site, of_all.as_ref()), takes_over);
+            anyhow::Ok(
+                standing.owner_under(of_all.as_ref()).or(of_all.as_ref()).filter(|_| is_replaced).cloned(),
+            )
+        };
+        for location in archives.iter().filter(|it| !it.is_empty() && !self.archive.is_at(it)) {
+            if let Ok(Some(Owner { promoted_at, .. })) = successor_in(location).await {
+                bail!(
+                    "another site was promoted with {location} at {promoted_at}, so no hold is released in {}. To release \
+                     it, {TAKE_OVER}",
+                    self.location()
+                );
+            }
+        }
+        Ok(())
     }
 
     fn refusal(&self, refusal: Refusal, owner: Option<&Owner>, ending: Option<&Ending>) -> anyhow::Error {
@@ -230,7 +269,7 @@ impl Reader {
                  was. Keep it, since it may restore more"
             ),
             Refusal::Behind => anyhow!(
-                "it was closed into this archive, which has only its writes up to {last_write}, or another collection"
+                "it was closed into this archive, which has only its writes up to {last_write}, or another collection. {TAKES_TURNS}"
             ),
         }
     }
@@ -239,21 +278,29 @@ impl Reader {
 impl Archive {
     /// Names the site as the owner of a collection's newest backup, which fails any other site's backup that is under way.
     pub(crate) async fn pass_collection_to(&self, name: &str, site: &str) -> Result<Reader> {
-        for _ in 0..MOST_TRIES {
+        unless_overtaken(|| async move {
             let reader = self.reader(name).await?;
             let (standing, of_all) = (reader.standing().await?, self.owner().await?);
-            let passed = match standing.owner_under(of_all.as_ref()).is_some_and(|it| it.site == site) {
+            match standing.owner_under(of_all.as_ref()).is_some_and(|it| it.site == site) {
                 true => reader.settled().await,
                 false => {
                     reader
                         .succeed(Standing { owner: Some(Owner::new(site, of_all.as_ref())), ..standing })
                         .await
                 }
-            };
-            if !passed.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
-                return passed;
             }
-        }
-        bail!(Overtaken)
+        })
+        .await
     }
+}
+
+/// Repeats a change of a record for as long as other commands are faster.
+pub(crate) async fn unless_overtaken<T, F: Future<Output = Result<T>>>(change: impl Fn() -> F) -> Result<T> {
+    for _ in 0..MOST_TRIES {
+        match change().await {
+            Err(error) if error.is::<Overtaken>() => {}
+            changed => return changed,
+        }
+    }
+    bail!(Overtaken)
 }

@@ -1,9 +1,10 @@
 //! The one path by which a cluster takes a backup. A restore, an opening, a follower and a promotion differ only in their first
 //! step, so none can leave out the holds or the idempotency keys.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tideline_api::{BeginRestore, CollectionState, Ending};
-use tideline_client::{CollectionBody, Failover};
+use tideline_client::{CollectionBody, Failover, Failure};
+use tideline_model::{Error, ErrorCode};
 
 use crate::fill::{Filled, fill};
 use crate::keys::{self, KeyCheck};
@@ -43,8 +44,12 @@ impl Taking<'_> {
         let Self { nodes, reader, options, .. } = self;
         let (name, keys) = (&reader.seal().collection, self.keys().await?);
         reader.require_files().await?;
+        if !reader.archive.note_reading(nodes).await? && self.closing().is_some() {
+            let message = "it was closed, and nodes of release 0.9.0 can't take that from this command. Upgrade them first, or \
+                           use that release's command";
+            bail!(Failure::Refused(Error::new(ErrorCode::Conflict, message)));
+        }
         let mut begun = begin.await?;
-        reader.archive.note_reading(nodes).await?;
         self.take_holds(begun.follows.is_some()).await?;
         if self.stays_closed {
             return self.close(&begun).await.map(|()| Filled::default());
@@ -65,6 +70,10 @@ impl Taking<'_> {
         fill(nodes, reader, keys, options.progress.clone()).await.context(unfinished)
     }
 
+    fn closing(&self) -> Option<&Ending> {
+        self.ending.filter(|it| it.closure.is_some())
+    }
+
     /// They are read first, so that a lack of them leaves the cluster as it is.
     async fn keys(&self) -> Result<Option<KeyCheck>> {
         let Self { reader, options, .. } = self;
@@ -83,7 +92,7 @@ impl Taking<'_> {
 
     /// They come before the documents, which are thus never without them.
     pub async fn take_holds(&self, is_follower: bool) -> Result<()> {
-        let Some(ending) = self.ending.filter(|it| it.closure.is_some()) else { return Ok(()) };
+        let Some(ending) = self.closing() else { return Ok(()) };
         let is_trusted = self.options.trust.is_in_use(self.nodes, &ending.signer, &ending.signature);
         let only_adds = !is_follower && !is_trusted.await?;
         let (seal, ending) = (self.reader.seal().clone().into(), ending.clone().into());

@@ -26,6 +26,21 @@ pub struct Trust {
     pub own_list: Arc<OnceCell<SignerList>>,
 }
 
+/// The error for an ending that this key has signed.
+#[derive(Debug)]
+pub struct UnknownEnder(String);
+
+impl std::fmt::Display for UnknownEnder {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "its drop is recorded by a key that nothing here knows. Give its cluster's list of keys with --signers FILE, or \
+             add --signer {}",
+            self.0
+        )
+    }
+}
+
 impl Trust {
     /// The given list, if any, and then the cluster's.
     async fn lists(&self, nodes: &Failover) -> Result<(Vec<&SignerList>, &SignerList)> {
@@ -44,6 +59,14 @@ impl Trust {
             lists.iter().flat_map(|list| &list.signers).filter(|it| it.key == *signer && it.node.is_some());
         let entries = Vec::from_iter(entries);
         Ok(!entries.is_empty() && entries.iter().all(|entry| !entry.retired))
+    }
+
+    /// Whether a trusted cluster has the key from one whose backups it has taken.
+    pub(crate) async fn is_inherited(&self, nodes: &Failover, signer: &String) -> Result<bool> {
+        let (lists, _) = self.lists(nodes).await?;
+        let entries =
+            Vec::from_iter(lists.iter().flat_map(|list| &list.signers).filter(|it| it.key == *signer));
+        Ok(!entries.is_empty() && entries.iter().all(|it| it.node.is_none()))
     }
 
     pub(crate) async fn require_of_access(&self, nodes: &Failover, record: &AccessRecord) -> Result<()> {
@@ -66,8 +89,7 @@ impl Trust {
         }
         ensure!(
             self.lists(nodes).await?.0.iter().flat_map(|list| &list.signers).any(|it| it.key == *signer),
-            "its drop is recorded by a key that nothing here knows. Give its cluster's list of keys with --signers FILE, or \
-             add --signer {signer}"
+            UnknownEnder(signer.clone())
         );
         Ok(())
     }

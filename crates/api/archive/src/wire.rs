@@ -217,6 +217,9 @@ pub struct StandingReply {
     pub local: Local,
     /// The position of the last drop of a collection with this name.
     pub dropped_at: Option<Snapshot>,
+    /// The locations of the archives that the cluster has backed the collection up into.
+    #[serde(default)]
+    pub archives: Vec<String>,
 }
 
 /// What a cluster's log has of other clusters' keys and grants, and of its own past.
@@ -330,6 +333,9 @@ pub struct Followers {
     /// The collections that were promoted without their archive, and have been backed up into none since.
     #[serde(default)]
     pub drills: Vec<String>,
+    /// Whether the log, which records promotions from version 8 on, has none for any collection.
+    #[serde(default)]
+    pub has_no_promotion: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

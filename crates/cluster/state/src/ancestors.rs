@@ -119,6 +119,11 @@ impl ClusterState {
         self.namesakes.get(name)?.restores.get(&created)
     }
 
+    /// The archives that a dropped collection was backed up into.
+    pub fn dropped_copies(&self, name: &str, created: Snapshot) -> Option<&Arc<Vec<crate::ArchivedCopy>>> {
+        self.namesakes.get(name)?.archived.get(&created)
+    }
+
     /// Version 7 kept only the newest snapshot and the hash chain of that one's backup.
     pub fn dropped_restore_of_version_7(&self, name: &str, created: Snapshot) -> Option<(Snapshot, Digest)> {
         self.namesakes.get(name)?.restored_from.get(&created).copied()

@@ -149,7 +149,7 @@ impl ClusterState {
         stage: CopyStage,
         moved_from: Option<&String>,
     ) -> Outcome {
-        self.collection_by_id(id)?;
+        self.any_by_id(id)?;
         let all = Arc::make_mut(&mut self.collection_mut(id).life.archived);
         let moved = || all.iter().position(|it| it.id == copy.id && Some(&it.location) == moved_from);
         let may_be_unnamed =

@@ -249,6 +249,6 @@ fn refusal(error: tideline_archive::Error) -> Error {
 }
 
 /// As much of an archive's location or id as every node keeps for each collection.
-fn shortened(name: &str) -> String {
+pub fn shortened(name: &str) -> String {
     name.chars().take(256).collect()
 }

@@ -1,5 +1,6 @@
 //! The route by which a command learns whether a location has the archive that the cluster expects there.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use tideline_state::{ClusterState, Collection, Command, KnownArchive};
 
 use super::Shared;
 use crate::App;
+use crate::archiving::shortened;
 use crate::auth::Caller;
 use crate::reply::{HandlerResult, json};
 
@@ -81,6 +83,21 @@ fn beneath(folder: &Path) -> Digest {
     Digest::of_fields([b"beneath", folder.as_os_str().as_encoded_bytes()])
 }
 
+fn copies_at(
+    cluster_state: &ClusterState,
+    location: &str,
+    caller: &Caller,
+) -> BTreeMap<String, BTreeSet<String>> {
+    let (location, mut names) = (shortened(location), BTreeMap::<_, BTreeSet<_>>::new());
+    for collection in cluster_state.all_collections().filter(|it| caller.administers(&it.name)) {
+        let here = collection.life.archived.iter().filter(|it| it.location == location);
+        for id in here.filter_map(|it| it.id.clone()) {
+            names.entry(id).or_default().insert(collection.name.to_string());
+        }
+    }
+    names
+}
+
 /// An entry without an id says only that there is some archive.
 fn known_of(cluster_state: &ClusterState, request: &ArchiveRequest, caller: &Caller) -> KnownArchives {
     let ids_at = |location: &String| {
@@ -100,9 +117,17 @@ fn known_of(cluster_state: &ClusterState, request: &ArchiveRequest, caller: &Cal
         let is_here = ids.iter().flatten().any(|(known, _)| known == id);
         (is_here && caller.administers(&it.name)).then(|| (it.name.to_string(), id.to_owned()))
     };
+    let around = Path::new(request.real.as_ref().unwrap_or(&request.location)).ancestors();
+    let used_folder = around
+        .filter(|_| request.is_for_closing)
+        .find(|it| cluster_state.archives_at(beneath(it)).next().is_some());
     KnownArchives {
+        used_folder: used_folder.map(|it| it.display().to_string()),
         homes: cluster_state.all_collections().filter_map(home).collect(),
         ids,
+        copies: (cluster_state.version() >= Version::V8)
+            .then(|| copies_at(cluster_state, &request.location, caller)),
+        is_of_0_9: false,
         is_used: places.any(|it| cluster_state.archives_at(it).next().is_some())
             || closed_into.map(normalized).any(is_here),
         may_be_used: cluster_state.has_unknown_archives()

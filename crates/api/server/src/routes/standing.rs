@@ -34,7 +34,10 @@ pub async fn of_backup(
     let (archived, cluster_state) =
         (Archived::new(&name, &backup, ending.as_ref())?, app.node.log.read_index().await?);
     let (site, dropped_at) = (site_of(&cluster_state), cluster_state.dropped_at(&name));
-    Ok(json(&StandingReply { site, local: archived.local(&cluster_state), dropped_at }))
+    let copies = archived.collection(&cluster_state).map(|it| &it.life.archived);
+    let copies = copies.or(cluster_state.dropped_copies(&name, backup.seal.created));
+    let archives = copies.iter().flat_map(|it| it.iter()).map(|it| it.location.clone()).collect();
+    Ok(json(&StandingReply { site, local: archived.local(&cluster_state), dropped_at, archives }))
 }
 
 /// Say whose keys and grants the cluster has
@@ -135,6 +138,10 @@ impl<'a> Archived<'a> {
         let elsewhere = life.closed_into.as_deref().filter(|_| writes == Writes::More);
         let is_described =
             |it: &Closure| it.holds == holds_of(collection) && it.elsewhere.as_deref() == elsewhere;
+        // A force has lost only a later record of its holds. The next one will point to the same archive.
+        let has_its_closing = newest == Knowledge::Lost
+            && elsewhere.is_some()
+            && self.closure.is_some_and(|it| it.elsewhere.as_deref() == elsewhere);
         Local {
             tenure: match life.stage {
                 _ if life.follows.is_some() => Tenure::Follower,
@@ -146,7 +153,8 @@ impl<'a> Archived<'a> {
             writes,
             missing_hold: collection.missing_hold(&self.holds()).cloned(),
             is_described: self.closure.is_some_and(is_described),
-            has_writes_from_elsewhere: self.closure.is_some_and(|it| it.through == life.holds_through)
+            has_writes_from_elsewhere: has_its_closing
+                || self.closure.is_some_and(|it| it.through == life.holds_through)
                 || collection.origin.as_ref().is_some_and(|it| it.last_write > self.seal.last_write),
             has_key_in_use: false,
         }

@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::extract::State;
 use tideline_api::{BeginRestore, CollectionBody, Ending, Seal, parse};
 use tideline_archive::wire::{Follower, Followers, FollowersRequest, Step};
-use tideline_model::{Dated, Error, ErrorCode, Result, Sent};
+use tideline_model::{Dated, Error, ErrorCode, Result, Sent, Version};
 use tideline_state::{Backup, ClusterState, Collection, DatedHolds, LifeStep, Promotion, Stage};
 
 use super::Shared;
@@ -211,6 +211,8 @@ fn followers_of(cluster_state: &ClusterState, archive: &str) -> Followers {
             .all_inherited_holds()
             .map(|(name, it)| (name.clone(), (it.created, it.through)))
             .collect(),
+        has_no_promotion: cluster_state.version() >= Version::V8
+            && cluster_state.all_collections().all(|it| it.life.promotion.is_none()),
         drills: cluster_state
             .all_collections()
             .filter(|it| it.life.promotion == Some(Promotion::Drill) && it.life.archived.is_empty())

@@ -51,6 +51,11 @@ pub struct Backup {
     /// Begin a new archive here, or take the one that is here, although the cluster has used another at this location
     #[arg(long)]
     new_archive: bool,
+    // Gains: backups succeed on a disk that lacks another's closed collections; there is nothing to measure. Off because the
+    // replacement of a lost archive looks the same. See journal/bugs/archives-and-purges/bug-lost-only-copy-is-not-reported.md.
+    /// Record that this disk takes turns with the others at its location, which still have the closed collections that it lacks
+    #[arg(long, conflicts_with = "every")]
+    takes_turns: bool,
     /// Go on until stopped, and begin a backup this often, such as 30s
     #[arg(long, value_name = "TIME", value_parser = parse_interval)]
     every: Option<Duration>,
@@ -77,6 +82,9 @@ pub async fn run(arguments: Backup) -> Result<()> {
             merges: arguments.every.is_some(),
             ..backup_options(recipients.clone())
         };
+        if arguments.takes_turns {
+            tideline_archive::note_other_disks(nodes, &archive, &options).await?;
+        }
         Pass { nodes, archive: archive.afresh(), options, arguments: &arguments }.run().await
     };
     match arguments.every {

@@ -1,5 +1,6 @@
 //! `tideline restore`.
 
+use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tideline_archive::{
     AccessTaken, Archive, Followed, FollowedAccess, Identities, KeyCounts, RestoreOptions, RestoreSummary,
-    SecondSite, Trust,
+    SecondSite, Trust, UnknownEnder,
 };
 use tideline_client::{Failover, Failure};
 use tideline_model::ErrorCode;
@@ -117,12 +118,30 @@ pub async fn run(arguments: Restore) -> Result<()> {
             print_access(&taken, "Make them again, or add --allow-outdated");
         }
     }
-    for name in collections {
-        let options = RestoreOptions { progress: progress::shown_as(&name), ..options.clone() };
+    let mut waiting = VecDeque::from_iter(collections.into_iter().map(|name| (name, false)));
+    let later_list = Arc::default();
+    while let Some((name, is_put_off)) = waiting.pop_front() {
+        let mut options = RestoreOptions { progress: progress::shown_as(&name), ..options.clone() };
+        if is_put_off {
+            options.trust.own_list = Arc::clone(&later_list);
+        }
+        // A cluster that has lost only keys takes them from its own archive. Any error here comes again below.
+        if is_of_all
+            && arguments.with_access
+            && tideline_archive::has_all_of(&nodes, &name, &archive).await.unwrap_or(false)
+        {
+            println!("{name}: left as it is, since this cluster has all its writes");
+            continue;
+        }
         let has_ended =
             if is_of_all { honour_ending(&nodes, &archive, &name, &options).await } else { Ok(false) };
         let outcome = match (has_ended, arguments.lost_shard) {
             (Ok(true), _) => Ok(()),
+            // The cluster may inherit that key with another collection.
+            (Err(error), _) if error.is::<UnknownEnder>() && !is_put_off => {
+                waiting.push_back((name, true));
+                continue;
+            }
             (Err(error), _) => {
                 eprintln!("{name}: {error:#}");
                 refused.push(name);

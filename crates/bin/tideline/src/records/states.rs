@@ -167,6 +167,11 @@ async fn promote(Promote { names, all, without_archive, trust, access }: Promote
         }
     }
     if all && by_archive.is_empty() {
+        ensure!(
+            without_archive || !tideline_archive::has_no_promotion(&nodes).await?,
+            "no collection follows an archive, and none is known to be promoted. The copies from a drill under release \
+             0.9.0 lack all later backups: drop those, and restore them from the archive"
+        );
         println!("no collection follows an archive");
     }
     let mut failed = Vec::new();
