@@ -57,7 +57,9 @@ def test_a_backup_of_all_into_a_copy_makes_a_drop_wait_for_that(sites, names_it)
 
 
 @pytest.mark.parametrize("closed_by", ["0.9.0", "a restored cluster's", "a replaced site", "this cluster"])
-def test_a_drop_waits_for_the_regular_archive_of_a_matter_that_was_closed_apart(previous, tmp_path, closed_by):
+def test_a_drop_waits_for_the_regular_archive_of_a_matter_that_was_closed_apart(
+    previous, tmp_path, closed_by
+):
     program = previous if closed_by == "0.9.0" else PROGRAM
     with Cluster(tmp_path / "first", 1, program) as cluster, Cluster(tmp_path / "second", 1) as second:
         case, other = with_a_secret(cluster), Case(cluster, shards=1)
@@ -117,9 +119,12 @@ def test_a_drop_passes_once_a_mended_archive_has_the_purge(sites, is_mended):  #
 
 
 @pytest.mark.parametrize(
-    "loses_a_hold, is_opened", [(True, False), (False, False), (False, True), pytest.param(True, True, marks=KNOWN_ISSUE)]
+    "loses_a_hold, is_opened",
+    [(True, False), (False, False), (False, True), pytest.param(True, True, marks=KNOWN_ISSUE)],
 )
-def test_backups_of_a_matter_that_is_closed_apart_go_on_after_a_force_lost_its_hold(own_cluster, loses_a_hold, is_opened):
+def test_backups_of_a_matter_that_is_closed_apart_go_on_after_a_force_lost_its_hold(
+    own_cluster, loses_a_hold, is_opened
+):
     case, other = Case(own_cluster, shards=1), Case(own_cluster, shards=1)
     own_cluster.run("backup", *ALL)
     close_apart(case)
@@ -141,8 +146,13 @@ def test_backups_of_a_matter_that_is_closed_apart_go_on_after_a_force_lost_its_h
     promise(code == 0, said)
 
 
-@pytest.mark.parametrize("first_is_old, is_idle", [(False, False), (False, True), (True, False), pytest.param(True, True, marks=KNOWN_ISSUE)])
-def test_a_replaced_site_releases_no_hold_of_a_matter_that_was_idle_before_its_closing(previous, tmp_path, first_is_old, is_idle):
+@pytest.mark.parametrize(
+    "first_is_old, is_idle",
+    [(False, False), (False, True), (True, False), pytest.param(True, True, marks=KNOWN_ISSUE)],
+)
+def test_a_replaced_site_releases_no_hold_of_a_matter_that_was_idle_before_its_closing(
+    previous, tmp_path, first_is_old, is_idle
+):
     program = previous if first_is_old else PROGRAM
     with Cluster(tmp_path / "first", 1, program) as first, Cluster(tmp_path / "second", 1) as second:
         case, other = Case(first, shards=1), Case(first, shards=1)
@@ -165,9 +175,20 @@ def test_a_replaced_site_releases_no_hold_of_a_matter_that_was_idle_before_its_c
         promise(Case(third, case.name).ok("GET", "")["holds"] == ["case-1"], "the hold is gone")
 
 
-@pytest.mark.parametrize("then, is_of_0_9", [("a backup", False), ("a promotion", False), ("a promotion", True), pytest.param("a backup", True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize(
+    "then, is_of_0_9",
+    [
+        ("a backup", False),
+        ("a promotion", False),
+        ("a promotion", True),
+        pytest.param("a backup", True, marks=KNOWN_ISSUE),
+    ],
+)
 def test_a_drill_from_before_the_upgrade_is_still_a_drill(previous, tmp_path, then, is_of_0_9):
-    with Cluster(tmp_path / "first", 1, previous) as first, Cluster(tmp_path / "second", 1, previous) as second:
+    with (
+        Cluster(tmp_path / "first", 1, previous) as first,
+        Cluster(tmp_path / "second", 1, previous) as second,
+    ):
         case, both = with_a_secret(first), Sites(first, second, tmp_path)
         must(first, previous, "backup", *ALL)
         follower = second.spawn("restore", *ALL, "--follow", "--every", "50ms", *TRUST, executable=previous)
@@ -176,7 +197,9 @@ def test_a_drill_from_before_the_upgrade_is_still_a_drill(previous, tmp_path, th
         follower.communicate()
         if not is_of_0_9:
             upgrade(second)
-        must(second, previous if is_of_0_9 else PROGRAM, "collection", "promote", "--all", "--without-archive")
+        must(
+            second, previous if is_of_0_9 else PROGRAM, "collection", "promote", "--all", "--without-archive"
+        )
         if is_of_0_9:
             upgrade(second)
         if then == "a backup":

@@ -82,7 +82,11 @@ def test_a_replaced_site_changes_neither_archive(sites, archive, change, has_fol
 
 @pytest.mark.parametrize(
     "change",
-    ["release", "drop", *(pytest.param(it, marks=KNOWN_ISSUE) for it in ("release while cut off", "opening"))],
+    [
+        "release",
+        "drop",
+        *(pytest.param(it, marks=KNOWN_ISSUE) for it in ("release while cut off", "opening")),
+    ],
 )
 def test_a_replaced_site_releases_no_hold_in_an_archive_that_the_promotion_could_not_reach(sites, change):  # noqa: F811
     apart, other = Case(sites.first), Case(sites.first)

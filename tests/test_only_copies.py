@@ -320,7 +320,10 @@ def test_the_keys_are_taken_from_a_clusters_own_archive_after_a_force(own_cluste
 
 @pytest.mark.parametrize("is_named", [True, False])
 def test_nodes_of_0_9_are_given_nothing_of_a_closed_matter(previous, tmp_path, is_named):
-    with Cluster(tmp_path / "first", 1, previous) as first, Cluster(tmp_path / "second", 1, previous) as second:
+    with (
+        Cluster(tmp_path / "first", 1, previous) as first,
+        Cluster(tmp_path / "second", 1, previous) as second,
+    ):
         closed, other = Case(first), Case(first)
         closed.ok("PUT", "/holds/case-1")
         must(first, previous, "collection", "close", closed.name, *ALL)

@@ -734,6 +734,13 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A promoted site's backup hid that the last writes were elsewhere](archives-and-purges/bug-promoted-site-overwrites-a-pointer-after-a-force.md)
 - [A drop between two promotions was never recorded](archives-and-purges/bug-drop-between-two-promotions-is-not-recorded.md)
 - [Backups no longer missed a closed matter's only copy](archives-and-purges/bug-lost-only-copy-is-not-reported.md)
+- [A drop did not wait for the archive of an idle or closed matter](archives-and-purges/bug-drop-misses-an-idle-matters-archive.md)
+- [An archive with a mended root counted as another](archives-and-purges/bug-mended-root-is-another-archive.md)
+- [A force that lost a hold stopped the backups of a matter that was closed apart](archives-and-purges/bug-lost-hold-stops-a-matter-closed-apart.md)
+- [A drill under 0.9.0 was no drill after the upgrade](archives-and-purges/bug-drill-of-0-9-is-no-drill.md)
+- [A rebuilt site refused the holds that a lost site had recorded](archives-and-purges/bug-rebuilt-site-refuses-a-lost-sites-holds.md)
+- [Three restores failed without need, or halfway](archives-and-purges/bug-restore-fails-for-what-it-need-not-do.md)
+- [A separate archive is left with the wrong site](archives-and-purges/bug-separate-archive-has-the-wrong-owner.md)
 - [A salvage withheld the only copy of lost writes](archives-and-purges/bug-salvage-withholds-a-closed-matters-quarantine.md)
 - [A promotion advised dropping the only sound copy](archives-and-purges/bug-promotion-advises-to-drop-the-only-copy.md)
 - [A first closing after an upgrade could not be repeated](archives-and-purges/bug-first-closing-after-an-upgrade-cannot-be-repeated.md)

@@ -11,3 +11,6 @@
 **Test.** `test_a_drop_between_two_promotions_is_recorded`.
 
 **Cost.** None.
+
+**What followed.** That held only for an archive's first promotion, as a model that tested the operator's tools found. The turn came from the record's number, which begins with the time and skips the claims of killed commands. It now counts on from the last turn.
+The test is `test_a_drop_between_two_promotions_is_recorded_after_going_back`.

@@ -10,4 +10,8 @@
 
 **Test.** `test_a_new_archive_in_place_of_a_lost_one_names_the_matters_that_were_closed_there` and `test_a_backup_misses_a_restored_matters_only_copy_although_disks_take_turns`.
 
-**Cost.** Each new disk has one failing backup, which still saves everything else. The README lists what is left of both halves.
+**Cost.** Each new disk has one failing backup, which still saves everything else.
+
+**What followed.** The one failure was easy to miss, and `close --new-archive` used it up in silence. A restored matter failed the other disks for good. No rule could mend all three, since a lost archive and one in a safe leave the same files.
+So the operator says which it is. Every backup into a later archive at that location fails, until `--takes-turns` has recorded in its root which archives still exist. For a matter without a logged id it records the name and last write, so that its own disk still misses it.
+The tests are `test_every_backup_misses_a_matter_whose_archive_was_lost_and_replaced` and `test_a_closed_matter_lets_disks_take_turns_and_is_missed_on_its_own`. It costs one more flag for each further disk.

@@ -13,3 +13,5 @@ To refuse every new location would have stopped scripts that begin an archive ea
 **Tests.** `test_a_missing_mount_gets_no_plain_archive`, `test_a_new_archive_needs_no_flag_after_an_upgrade`. They rename folders. A real mount was tried by hand.
 
 **Cost.** One more request for a restore, and an entry of the log for each new folder. A script that deletes every archive in a folder and then begins another there needs `--new-archive`.
+
+**What failed.** To keep the doubt for every backup did guard the second archive. But it refused every folder that a script or an operator had just made, for good, which failed `test_a_new_archive_needs_no_flag_after_an_upgrade`. The two leave the same files.

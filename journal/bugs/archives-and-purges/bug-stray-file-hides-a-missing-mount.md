@@ -12,3 +12,6 @@ in a home folder. A mount point with more files than that still passes. The mere
 **Test.** `test_a_stray_file_hides_no_missing_mount`. It renames folders.
 
 **Cost.** After the last archive in a small folder is deleted, a new one there needs `--new-archive`, as it did in an empty one.
+
+**What followed.** A closing into a new archive now looks without a bound, but only in the nearest folder beneath which the log has had an archive. The doubt after an upgrade now allows for stray files too, so a first backup into `/var/backups` may need `--new-archive`.
+A backup keeps its bound: a script that makes an archive in a home folder, uploads it and deletes it would else be refused every day. The test is `test_no_number_of_stray_files_hides_a_missing_mount`.
