@@ -7,10 +7,10 @@ use anyhow::{Context, Result};
 use tideline_client::{CollectionBody, Failover};
 
 use crate::backup::BackupOptions;
-use crate::ending::sound_backup;
 use crate::plan::repeat;
 use crate::record::Root;
 use crate::root::ARCHIVE;
+use crate::standing::sound_backup;
 use crate::store::{Archive, ROOT};
 
 /// What an archive is to a closed collection.

@@ -9,13 +9,12 @@ use tideline_client::{CollectionBody, Failover, Failure};
 use tideline_model::{Digest, ErrorCode, Snapshot};
 
 use crate::disks::Role;
-use crate::manifest::MANIFEST;
 use crate::names::ENDING;
 use crate::ownership::{Intent, goes_on_to_home};
 use crate::plan::{ask, note_copy, plan, repeat, site_of, take_step};
 use crate::reader::Reader;
 use crate::record::Standing;
-use crate::standing::{TAKES_TURNS, Wish, unless_overtaken};
+use crate::standing::{TAKES_TURNS, Wish, sound_backup, unless_overtaken};
 use crate::store::{Archive, is_of_store};
 use crate::trust::Trust;
 use crate::wire::{CopyStage, Step};
@@ -219,15 +218,6 @@ fn require_purges(reader: &Reader, closed: &CollectionBody) -> Result<()> {
         closed.last_purge
     );
     Ok(())
-}
-
-/// No restore can bring back a collection whose manifest is unsound.
-pub(crate) async fn sound_backup(archive: &Archive, collection: &str) -> Result<Option<Reader>> {
-    let Ok(Some(reader)) = Reader::decode(archive, collection, &archive.newest(collection, MANIFEST).await?)
-    else {
-        return Ok(None);
-    };
-    reader.with_renewal().await.map(Some)
 }
 
 /// What the cluster says of the backup's collection, if it has dropped that or no longer has it open.

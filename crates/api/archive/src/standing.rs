@@ -9,6 +9,7 @@ use tideline_client::Failover;
 use tideline_model::{ErrorCode, Snapshot};
 
 use crate::from_version_7;
+use crate::manifest::MANIFEST;
 use crate::ownership::{
     Intent, Local, Record, Refusal, Site, State, Verdict, decide, goes_on_to_home, needs_other_archives,
 };
@@ -210,8 +211,8 @@ impl Reader {
         Ok(Some(Standing { ending: None, owner }))
     }
 
-    /// Fails if another site has been promoted with one of these archives, in which the record points to this one. It will rely
-    /// on this copy's holds. An archive that can't be read may be lost, and stops nothing.
+    /// Fails if another site has been promoted with one of these archives, in which the collection is closed. It may rely on
+    /// this copy's holds. An archive that can't be read may be lost, and stops nothing.
     async fn require_no_successor(&self, site: &str, archives: &[String], takes_over: bool) -> Result<()> {
         let successor_in = async |location: &str| {
             let other = Archive::open(location)?;
@@ -292,6 +293,15 @@ impl Archive {
         })
         .await
     }
+}
+
+/// No restore can bring back a collection whose manifest is unsound.
+pub(crate) async fn sound_backup(archive: &Archive, collection: &str) -> Result<Option<Reader>> {
+    let Ok(Some(reader)) = Reader::decode(archive, collection, &archive.newest(collection, MANIFEST).await?)
+    else {
+        return Ok(None);
+    };
+    reader.with_renewal().await.map(Some)
 }
 
 /// Repeats a change of a record for as long as other commands are faster.
