@@ -6,6 +6,7 @@ from pathlib import Path
 from playwright.sync_api import expect
 
 from browsing import control, downloaded, search, settled, shown
+from test_changed_model import change
 from test_console import visit  # noqa: F401
 from test_meaning import MAIL, endpoint, node  # noqa: F401
 
@@ -43,6 +44,19 @@ def test_a_passage_is_shown_and_close_documents_are_counted_and_tagged(visit, no
     expect(page.locator("#asked")).to_contain_text("likeness to the meaning of long")
     search(page, **{"at-least": 0.99})
     assert shown(page) == ["long"]
+
+
+def test_no_sentence_is_compared_with_an_old_snapshot_of_another_model(visit, node, endpoint):  # noqa: F811
+    mail = node.client().collection("mail")
+    then = mail.describe()["snapshot"]
+    change(endpoint)
+    now = mail.upload([{"id": id} for id in MAIL], replace=True, reembed=True, new_model=True)
+    page = visit(node, mail)
+    page.check("#meaning")
+    search(page, words="a meal to eat", snapshot=now)
+    assert shown(page)[0] == "lunch"
+    search(page, snapshot=then)
+    expect(page.get_by_text("would compare two models")).to_be_visible()
 
 
 def test_a_hybrid_search_ranks_as_the_api_does(visit, node):  # noqa: F811
