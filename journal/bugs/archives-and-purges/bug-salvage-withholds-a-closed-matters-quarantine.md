@@ -6,7 +6,7 @@
 
 **Cause.** Their history ends before the purge, although that had reached them.
 
-**Fix.** A closing waits for its purges to reach the quarantines. So quarantined files beside their own node's record of the closing are given. The message also says how to get any others.
+**Fix.** A closing waits for its purges to reach the quarantines. So quarantined files beside their own node's record of the closing were given, which [trusted too much](bug-salvage-trusts-a-closing-for-its-quarantine.md). The message also says how to get any others.
 
 **Test.** `test_quarantined_writes_are_salvaged_after_their_matter_is_closed`.
 

@@ -27,13 +27,14 @@
 //! | [`Writer`] | Coordinating writes | `write` |
 //! | [`Replication`] | Answering other nodes | `serve`, `errands`, `workload` |
 //!
-//! This crate keeps two folders and four files:
+//! This crate keeps two folders and five files:
 //!
 //! ```text
 //! parts/0000000000000007   the node's log of parts and notes, which is also its write-ahead log
 //! shards/12-3/             the index of shard 3 of collection 12
 //! followed                 which log these come from, so that no other can have them deleted (`quarantine`)
 //! ended                    how far the closed and dropped collections had got, for a salvage (`ended`)
+//! erased                   the purges that have reached the quarantine, likewise (`quarantine`)
 //! memory-limit             the limit under which the node has held them (`lowered_limit`)
 //! large-copies             those that were copied and may not fit in it (`lowered_limit`)
 //! ```

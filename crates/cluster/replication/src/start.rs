@@ -139,6 +139,9 @@ impl Replicas {
     }
 
     async fn quarantine_all(&self, replicas: Vec<ShardRef>, was_forced: bool) -> Result<()> {
+        let disk = self.env.disk.clone();
+        let forgotten = self.env.blocking(move || crate::quarantine::erased::forget(&*disk)).await;
+        forgotten.map_err(|error| Error::disk("quarantining replicas", &error))?;
         for shard in replicas {
             self.quarantine.add(shard).await?;
         }

@@ -17,6 +17,7 @@
 //! parts from before cluster version 5. `damaged` keeps the files of a lost shard while it is being restored.
 
 mod damaged;
+pub(crate) mod erased;
 mod purges;
 mod report;
 mod unconfirmed;

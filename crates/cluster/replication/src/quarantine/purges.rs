@@ -19,6 +19,7 @@ use tideline_runtime::{Charge, Env, Purpose};
 use tideline_scheduler::Lane;
 use tideline_state::{ClusterState, Collection, ShardRef};
 
+use super::erased;
 use crate::messages::{PurgeRange, Request};
 use crate::parts::{PartFiles, Purges, owner_of};
 use crate::{Replicas, replica};
@@ -81,6 +82,11 @@ impl Replicas {
                 let all = self.purges_of(state.shards().map(|it| it.0).collect(), &state, after).await?;
                 let purged = Some(Arc::new(all.into_values().flat_map(BTreeMap::into_keys).collect()));
                 erasure.has_missed_some = !self.erase_from(contents, &state, &purges, purged).await?;
+            }
+            if !erasure.has_missed_some {
+                let (disk, state) = (self.env.disk.clone(), state.clone());
+                // Without the record a salvage only withholds more, so a full disk must not keep the purge from ending.
+                _ = self.env.blocking(move || erased::record(&*disk, &state)).await;
             }
             (erasure.through, erasure.pause) = (state.position(), Duration::ZERO);
         }

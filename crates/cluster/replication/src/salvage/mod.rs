@@ -139,17 +139,15 @@ impl Salvage {
         if !found.is_empty() {
             self.require_same_cluster(name, &*disk)?;
         }
-        let own_ends = ended::read(&*disk)?;
-        for (&uid, &end) in &own_ends {
+        for (uid, end) in ended::read(&*disk)? {
             self.ends.entry(uid).and_modify(|known| *known = end.max(*known)).or_insert(end);
         }
-        let folder = Arc::<str>::from(name);
+        let (folder, erased) = (Arc::<str>::from(name), quarantine::erased::read(&*disk)?);
         for (shard, uid, rank, item) in found {
             self.uids.entry(shard.collection).or_default().extend(uid);
             uid.into_iter().for_each(|uid| _ = self.numbers.entry(uid).or_default().insert(shard.collection));
-            // A closing waits until its purges have reached every quarantine, whereas a drop doesn't.
-            let closing = uid.and_then(|uid| own_ends.get(&uid)).filter(|it| it.last_write > Snapshot(0));
-            let erased_through = closing.filter(|_| !rank.is_in_use).map_or(Snapshot(0), |it| it.last_purge);
+            let purge = uid.and_then(|uid| erased.get(&uid)).filter(|_| !rank.is_in_use);
+            let erased_through = purge.copied().unwrap_or_default();
             let find = Find { folder: folder.clone(), disk: disk.clone(), uid, rank, item, erased_through };
             self.found.entry(shard).or_default().push(find);
         }
