@@ -466,6 +466,50 @@ def test_curl_needs_a_date_only_to_destroy_something_under_a_reused_name(cluster
     assert curl.needs_date("DELETE")
 
 
+@pytest.mark.parametrize("take_back", ["load", "keyed-load", "purge"])
+def test_a_write_on_a_fresh_read_is_not_late_for_a_request_that_changed_nothing(cluster, take_back):
+    curl, marked = Curl(cluster, f"collections/fresh-{take_back}"), upsert("a", matter="m1", privileged=True)
+    schema = {"attributes": {"matter": "keyword", "privileged": "boolean"}, "cluster_by": "matter"}
+    assert curl.works("PUT", "", schema) and curl.works("POST", "/write", marked)
+    load = {"documents": marked["upsert"], "replace": True}
+    for key in "1", "2":
+        path, body = {
+            "load": ("/load", load),
+            "keyed-load": ("/load", load | {"idempotency_key": key}),
+            "purge": ("/purge", {"scope": "m1"}),
+        }[take_back]
+        before = curl.send("GET")
+        answer = curl.send("POST", path, body, before.headers["Tideline-Position"]).json()
+    write = upsert("b" if take_back == "purge" else "a", matter="m1", privileged=False)
+    assert not curl.works("POST", "/write", write | {"if_unchanged_since": before.json()["snapshot"]})
+    assert curl.send("GET").json()["snapshot"] == answer["snapshot"]
+    assert curl.works("POST", "/write", write | {"if_unchanged_since": answer["snapshot"]})
+
+
+@pytest.mark.parametrize("request_", ["purge-of-a-reused-id", "purge-in-a-namesake", "resent-load"])
+def test_a_request_without_effect_makes_no_write_late(cluster, request_):
+    curl, marked = Curl(cluster, f"collections/{request_}"), upsert("a", matter="m1", privileged=True)
+    schema = {"attributes": {"matter": "keyword", "privileged": "boolean"}, "cluster_by": "matter"}
+    assert request_ != "purge-in-a-namesake" or (curl.works("PUT") and curl.works("DELETE"))
+    assert curl.works("PUT", "", schema)
+    if request_ == "purge-of-a-reused-id":
+        assert curl.works("POST", "/write", marked) and curl.works("POST", "/purge", {"ids": ["a"]})
+
+    def position():
+        return curl.send("GET").headers["Tideline-Position"]
+
+    load = {"documents": marked["upsert"], "replace": True, "idempotency_key": "1"}
+    if request_ == "resent-load":
+        assert curl.works("POST", "/load", load, position())
+        date = position()
+        assert curl.works("POST", "/load", load, date)
+    else:
+        assert curl.works("POST", "/write", marked, position())
+        date = position()
+        assert "Tideline-Late" in curl.send("POST", "/purge", {"scope": "m1"}).headers
+    assert curl.works("POST", "/write", upsert("a", matter="m1", privileged=False), date)
+
+
 def test_curl_needs_a_date_only_to_undo_a_purge(cluster, empty):
     curl = Curl(cluster, f"collections/{empty.name}")
     empty.write([{"id": "a"}, {"id": "b"}])

@@ -67,8 +67,8 @@ def test_a_matter_leaves_every_disk_and_archive_and_the_others_still_verify(clus
         200,
     ]
     assert firm.files_with(secret) == []
-    last = firm.api.describe()["snapshot"]
-    assert firm.api.purge(scope="m1") == tideline.Purged(last, 0, 0)
+    repeated = firm.api.purge(scope="m1")
+    assert repeated == tideline.Purged(firm.api.describe()["snapshot"], 0, 0)
     assert (
         firm.ok("POST", "/search", {"text": "price", "scope": "m2", "snapshot": old})["hits"]
         == answer["hits"]

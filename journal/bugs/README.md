@@ -153,9 +153,11 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A lone seed on a copy from before its first start founds a second cluster](log-and-replicas/bug-f-seed-from-before-its-first-start.md)
 - [Targets that were too small could be tried in turn for ever](log-and-replicas/bug-f-small-targets-are-tried-in-turn.md)
 - [A failed condition was refused as late, and not as a conflict](log-and-replicas/bug-failed-condition-is-late.md)
+- [A write that was conditional on a fresh read was late for good](log-and-replicas/bug-fresh-condition-is-late-for-good.md)
 - [A collection was planned before all nodes had joined](log-and-replicas/bug-g-collection-before-all-have-joined.md)
 - [A restarted Raft had a snapshot ahead of its state machine](log-and-replicas/bug-g-snapshot-ahead-of-the-state-machine.md)
 - [A cancelled split made the writes in flight fail](log-and-replicas/bug-cancelled-split-fails-writes.md)
+- [A refused purge and a resent load made other writes late](log-and-replicas/bug-request-without-effect-makes-writes-late.md)
 - [A salvage took one write with two numbers for a fork](log-and-replicas/bug-salvage-revived-write.md)
 - [A salvage read the wrong one of two partly erased copies](log-and-replicas/bug-salvage-tied-copies.md)
 - [A salvage gave purged content from behind a gap](log-and-replicas/bug-salvage-purge-before-a-gap.md)
@@ -628,6 +630,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A restore misstated the last purge](archives-and-purges/bug-restore-misstates-the-last-purge.md)
 - [After `restore --lost-shard`, no purge of any collection ended](archives-and-purges/bug-restored-shard-stops-all-purges.md)
 - [A resumed backup didn't say that a bucket keeps purged text](archives-and-purges/bug-resumed-backup-omits-a-warning.md)
+- [A salvage gave purged text from a closed matter's quarantine](archives-and-purges/bug-salvage-trusts-a-closing-for-its-quarantine.md)
 - [A slow download from S3 was not repeated](archives-and-purges/bug-slow-download-is-not-repeated.md)
 - [Uploads starved each other on a slow link](archives-and-purges/bug-uploads-starve-each-other.md)
 - [A user's `manifest.json` stopped backups and restores](archives-and-purges/bug-users-manifest-stops-backups.md)
@@ -851,6 +854,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 
 ## Memory and time
 
+- [A lone batch overloaded its own idle node](memory-and-time/bug-batch-leaves-its-answers-no-room.md)
 - [E1: deletes put every node into a crash loop](memory-and-time/bug-e1-deletes-fill-memory.md)
 - [E2: the Raft log ignores the memory limit](memory-and-time/bug-e2-log-outgrows-memory.md)
 - [E3: many `text` attributes make every checkpoint run out of memory](memory-and-time/bug-e3-text-attribute-lengths.md)

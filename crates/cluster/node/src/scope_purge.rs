@@ -9,8 +9,8 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tideline_model::{
-    Author, Change, Dated, DocId, Error, ErrorCode, Result, Scope, ScopeMember, Shared, Snapshot, Version,
-    Write,
+    Author, Change, Dated, DocId, Error, ErrorCode, Result, Scope, ScopeMember, Sent, Shared, Snapshot,
+    Version, Write,
 };
 use tideline_replication::{Checked, Conditions, ScopeQuestion};
 use tideline_runtime::{Charge, Purpose};
@@ -75,6 +75,11 @@ impl Node {
             sent.require_current(Some(listing.last_upsert.min(last_purge)), false, "a purge")
         };
         require_current(&found, &listing, found.scope_purged_at(&scope.value).unwrap_or_default())?;
+        for ids in listing.ids.chunks(IDS_PER_WRITE).filter(|_| sent == Sent::Undated) {
+            let (guard, state) = (self.guard(name), self.log.cluster_state());
+            guard.study(&state, &found, &Write::new(ids.iter().cloned().map(Change::Purge).collect()));
+            guard.check(state, None).await?;
+        }
         let (listed_at, purged_before) = (found.last_write, self.record_scope_purge(name, &scope).await?);
         let found = self.log.cluster_state().collection_by_id(found.id)?.clone();
         if found.last_write > listed_at {
@@ -84,7 +89,8 @@ impl Node {
         require_current(&found, &listing, purged_before)?;
         let kept = if shared == Some(Shared::Keep) { listing.shared.len() as u64 } else { 0 };
         let mut purged = PurgedScope { snapshot: found.last_write, documents: 0, kept };
-        for ids in listing.ids.chunks(IDS_PER_WRITE) {
+        // With nothing to purge it makes an empty write, whose snapshot dates a later write behind the record.
+        for ids in listing.ids.chunks(IDS_PER_WRITE).chain(listing.ids.is_empty().then_some(&[][..])) {
             let check = |cluster_state| {
                 let checked = self.check_members(cluster_state, &found, &listing.scope, ids, shared);
                 checked.map_err(as_write_error).boxed()

@@ -31,7 +31,8 @@ pub struct BatchedSearch {
 
 impl Searcher {
     /// Gives `take` the exact answer of each search, in any order, after its place and with its times. Returns the
-    /// snapshot, or the first failure, which names its search. `options` are for the batch as a whole.
+    /// snapshot, or the first failure, which names its search. `options` are for the batch as a whole. If `take` says
+    /// `overloaded`, it may get that answer again once fewer searches run.
     pub async fn search_all(
         &self,
         collection: &str,
@@ -112,14 +113,15 @@ impl Coordinator<'_> {
             }
             let Some((place, k, spare, outcome)) = running.next().await else { return Ok(()) };
             hits -= k;
-            // What a search will take can't be told beforehand, so the others may have left it no room.
+            let outcome = outcome.map_err(|error| error.in_batch_at(place));
+            let outcome = outcome.and_then(|(answer, context)| take(place, answer, &context));
+            // What a search will take can't be told beforehand, so the others may have left it or its answer no room.
             if let Some((again, _held)) = spare.filter(|_| is_refusal(&outcome)) {
                 most_running = running.len().clamp(1, most_running);
                 waiting.push_front((place, again));
                 continue;
             }
-            let (answer, context) = outcome.map_err(|error| error.in_batch_at(place))?;
-            take(place, answer, &context)?;
+            outcome?;
         }
     }
 

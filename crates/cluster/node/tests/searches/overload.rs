@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tideline_model::{Answer, ErrorCode, NodeId, Query, Ranking, Rrf, Search};
+use tideline_model::{Answer, Error, ErrorCode, NodeId, Query, Ranking, Rrf, Search};
 use tideline_protocol::{Frame, NodeRequest, Order, Reply};
 use tideline_search::{BatchedSearch, Options, Searcher, Settings};
 use tokio::time::{Instant, sleep};
@@ -285,4 +285,28 @@ async fn a_batch_is_answered_although_only_a_few_of_its_searches_fit_at_once() {
     };
     node.searcher.search_all(CASES, None, searches, Options::default(), take).await.unwrap();
     assert_eq!(answered.len(), 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_answered_although_its_searches_leave_no_room_for_an_answer() {
+    let mut cluster = with_many_places(3, GOAL).await;
+    let search = cluster.adversary.search();
+    let expected = cluster.check(0, &search).await.hits;
+    let searches = vec![BatchedSearch { search, options: Options::default() }; 100];
+    let searcher = &cluster.nodes[0].searcher;
+    let (mut tries, mut answered) = (0, BTreeSet::new());
+    let take = |place, answer: Answer, _: &_| {
+        tries += 1;
+        if tries % 30 == 1 && answered.len() < 40 {
+            return Err(Error::new(ErrorCode::Overloaded, "no room for the answer"));
+        }
+        assert!(answer.hits == expected && answered.insert(place));
+        Ok(())
+    };
+    searcher.search_all(CASES, None, searches.clone(), Options::default(), take).await.unwrap();
+    assert_eq!(answered.len(), 100);
+
+    let refuse = |_, _, _: &_| Err(Error::new(ErrorCode::Overloaded, "no room at all"));
+    let refusal = searcher.search_all(CASES, None, searches, Options::default(), refuse).await.unwrap_err();
+    assert_eq!(refusal.message, "no room at all");
 }
