@@ -132,6 +132,41 @@ def test_every_earlier_request_gets_the_same_bits_or_a_refusal(sites, seed):  # 
     assert len(served) == 2
 
 
+@pytest.mark.parametrize(
+    "story",
+    [
+        "close open write backup drop restore",
+        "close drop restore",
+        "backup close open drop restore close open",
+        "close open backup drop create",
+    ],
+)
+def test_a_matter_that_was_left_out_stays_out_of_that_snapshot_after_its_drop(sites, story):  # noqa: F811
+    cluster, archive = sites.first, ("--archive", Path("archive").absolute())
+    client, answers = cluster.client(), {}
+    for name in "m-acme", "m-x":
+        client.create_collection(name, shards=1).write([{"id": "a", "text": "bid"}])
+    steps = {
+        "close": lambda: cluster.run("collection", "close", "m-x", *archive),
+        "open": lambda: cluster.run("collection", "open", "m-x"),
+        "write": lambda: client.collection("m-x").write([{"id": "b", "text": "bid"}]),
+        "backup": lambda: cluster.run("backup", "m-x", *archive),
+        "drop": lambda: client.drop_collection("m-x"),
+        "restore": lambda: cluster.run("restore", "m-x", *archive),
+        "create": lambda: client.create_collection("m-x").write([{"id": "c", "text": "bid"}]),
+    }
+    for step in story.split():
+        steps[step]()
+        for collections in ["m-*"], ["m-acme", "m-x"][: 1 if step == "drop" else 2]:
+            request = ALL | {"collections": collections, "open_only": True}
+            fresh = search(cluster, request)
+            again = request | {"snapshot": fresh["snapshot"]}
+            assert bits(answers.setdefault(json.dumps(again), fresh)) == bits(search(cluster, again)), step
+        for request, first in answers.items():
+            answer = search(cluster, json.loads(request))
+            assert "error" in answer or bits(answer) == bits(first), (step, request)
+
+
 def test_a_second_site_refuses_a_pattern_that_had_a_matter_which_no_backup_has(sites):  # noqa: F811
     client = sites.first.client()
     for name in "m-acme", "m-brief":

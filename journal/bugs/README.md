@@ -602,6 +602,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [F: A purge doesn't reach the files that are kept after a force](archives-and-purges/bug-f-purges-miss-kept-files.md)
 - [`verify` accepts changes to an archive's idempotency keys](archives-and-purges/bug-f-unsigned-idempotency-keys.md)
 - [`verify` accepted changes to the unsigned parts of a manifest](archives-and-purges/bug-f-unsigned-parts-of-a-manifest.md)
+- [`open_only` gave two answers at one snapshot after a restore](archives-and-purges/bug-open-only-forgets-a-closing.md)
 - [A refused purge of a scope made writes late](archives-and-purges/bug-refused-purge-makes-writes-late.md)
 - [A rerun blamed a purge for a hidden document](archives-and-purges/bug-rerun-blames-a-purge.md)
 - [A purge that raced with a hold on one scope was called an overload](archives-and-purges/bug-purge-races-a-hold-on-a-scope.md)

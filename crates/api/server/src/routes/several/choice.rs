@@ -54,7 +54,7 @@ impl Choice {
             collections.extend(found);
         }
         if is_open_only {
-            collections.iter().for_each(|it| floor.raise_for_stage(it));
+            collections.iter().for_each(|it| floor.raise_for_stage(cluster_state, it));
             floor.admit(snapshot)?;
         }
         if wanted.len() > 1 {
@@ -146,9 +146,13 @@ impl Floor {
         }
     }
 
-    fn raise_for_stage(&mut self, collection: &Collection) {
+    /// A restored collection doesn't know when it was closed in its earlier life.
+    fn raise_for_stage(&mut self, cluster_state: &ClusterState, collection: &Collection) {
         if !self.raise_for_follower(collection) {
-            self.raise(Some(collection.life.changed_at), &collection.name, "has been closed or opened");
+            let name = &collection.name;
+            self.raise(Some(collection.life.changed_at), name, "has been closed or opened");
+            self.raise(cluster_state.dropped_at(name), name, "has been dropped");
+            self.raise(cluster_state.arrival_of(collection), name, "has been restored");
         }
     }
 
