@@ -479,11 +479,10 @@ def test_a_write_on_a_fresh_read_is_not_late_for_a_request_that_changed_nothing(
             "purge": ("/purge", {"scope": "m1"}),
         }[take_back]
         before = curl.send("GET")
-        answer = curl.send("POST", path, body, before.headers["Tideline-Position"]).json()
+        assert curl.works("POST", path, body, before.headers["Tideline-Position"])
     write = upsert("b" if take_back == "purge" else "a", matter="m1", privileged=False)
     assert not curl.works("POST", "/write", write | {"if_unchanged_since": before.json()["snapshot"]})
-    assert curl.send("GET").json()["snapshot"] == answer["snapshot"]
-    assert curl.works("POST", "/write", write | {"if_unchanged_since": answer["snapshot"]})
+    assert curl.works("POST", "/write", write | {"if_unchanged_since": curl.send("GET").json()["snapshot"]})
 
 
 @pytest.mark.parametrize("request_", ["purge-of-a-reused-id", "purge-in-a-namesake", "resent-load"])

@@ -177,18 +177,20 @@ impl Answers {
         }
     }
 
+    /// An answer that is refused doesn't count, since it may come again.
     fn take(&mut self, place: usize, mut answer: Answer, context: &RequestContext) -> Result<()> {
-        self.hits += answer.hits.len();
-        BatchRequest::check_hits(self.hits)?;
-        self.bytes += answer_bytes(&answer, RECEIPT_BYTES);
-        if self.bytes > self.most_bytes {
+        let (hits, bytes) =
+            (self.hits + answer.hits.len(), self.bytes + answer_bytes(&answer, RECEIPT_BYTES));
+        BatchRequest::check_hits(hits)?;
+        if bytes > self.most_bytes {
             let why = format!(
                 "searches: their answers hold over {} MiB; send fewer at once",
                 self.most_bytes >> 20
             );
             return Err(Error::new(ErrorCode::TooLarge, why));
         }
-        self.held.grow_to(self.bytes)?;
+        self.held.grow_to(bytes)?;
+        (self.hits, self.bytes) = (hits, bytes);
         self.forms[place].add_times(&mut answer, context);
         self.answers[place] = answer;
         Ok(())

@@ -23,8 +23,8 @@ use tideline_state::{
     AttributeBits, ClusterState, Collection, Command, Concern, IdHashes, KeysAndGrants, Stage, TakeBack,
 };
 
-use crate::Node;
 use crate::writes::as_write_error;
+use crate::{Node, WriteTarget};
 
 /// Patches that may set a protection say so in the log, as if they also named an attribute of this name, and one that
 /// has it before each of theirs. So ordinary tags send no commit back.
@@ -165,6 +165,8 @@ impl Node {
         self.commit(Command::TakeBack(id, TakeBack::Affirm(ids.clone()))).await?;
         let state = self.log.cluster_state();
         let now = state.collection_by_id(id)?.clone();
+        // The load may write nothing, and only a later snapshot dates a conditional write behind the affirmation.
+        Box::pin(self.write(WriteTarget::new(&now.name), Write::default())).await?;
         let is_spared = move || {
             now.last_write <= planned_at || state.has_spared(&now, &ids, Concern::Everything, planned_at)
         };

@@ -532,8 +532,7 @@ impl<'a> Loader<'a> {
     }
 
     async fn commit_without_key(&self, mut plan: LoadPlan) -> Result<Loaded> {
-        // After an affirmation even an empty write is made, whose snapshot dates a later write behind that.
-        if !plan.documents.is_empty() || !self.affirmed.is_empty() {
+        if !plan.documents.is_empty() {
             plan.snapshot = self.write(&mut plan, None).await?;
         }
         plan.into_answer()
