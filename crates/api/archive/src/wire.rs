@@ -113,13 +113,11 @@ pub struct Plan {
     pub run_bytes: u64,
     /// How many pages may be on their way to the command at once.
     pub pages: usize,
-    /// Stands for the cluster. A node of release 0.8.0 sends none.
-    #[serde(default)]
+    /// Stands for the cluster.
     pub site: String,
     /// The last write that the collection answers with, if it is a follower, and the last that has arrived from an archive.
     /// Each has the hash chain after it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub intake: Option<[(Snapshot, String); 2]>,
+    pub intake: [(Snapshot, String); 2],
     /// The ids of the archives that the log knows to have the collection at this location, each with whether it lacks a purge.
     /// It needs cluster version 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -136,11 +134,8 @@ pub(crate) struct Intake {
 }
 
 impl Plan {
-    /// A node of release 0.8.0 tells only the number of the last write that has arrived.
     pub(crate) fn intake(&self) -> Result<Intake> {
-        let unknown =
-            || [Snapshot(0), self.last_write].map(|it| (it, tideline_model::Digest::default().to_string()));
-        let [served, reached] = self.intake.clone().unwrap_or_else(unknown);
+        let [served, reached] = self.intake.clone();
         let head =
             |(number, chain): (Snapshot, String)| anyhow::Ok(ChainHead { number, chain: chain.parse()? });
         Ok(Intake { served: head(served)?, reached: head(reached)? })

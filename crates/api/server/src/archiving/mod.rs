@@ -143,7 +143,7 @@ impl Archiving {
         let intake = [if is_served { served } else { ChainLink::default() }, collection.reached()];
         Ok(Plan {
             site: site_of(&cluster_state),
-            intake: Some(intake.map(|link| (link.number, link.chain.to_string()))),
+            intake: intake.map(|link| (link.number, link.chain.to_string())),
             history: self.history_of(&cluster_state, collection),
             shards: collection.shard_count(),
             last_write: collection.last_write,
