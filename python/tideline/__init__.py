@@ -46,7 +46,7 @@ from .results import (
 )
 from .several import AsyncSeveral
 
-__version__ = "0.9.0"
+__version__ = "0.10.0"
 
 __all__ = [
     "Answer",
