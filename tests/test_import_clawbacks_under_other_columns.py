@@ -2,6 +2,7 @@
 
 import pytest
 
+import tideline
 from known_issues import KNOWN_ISSUE, promise
 from test_exports_after_changes import attempt
 from test_import_ordinary_files import Importer
@@ -65,3 +66,16 @@ def test_the_refusal_says_how_a_wrong_overlay_is_taken_back(cluster):
     said = cluster.refuse("import", into.name, "VOL001.csv", "--replace")
     assert "differs in attributes.author" in said and "--override with that attribute" in said
     assert into.read("VOL001.csv", None, "--replace", "--override=author")["X1"]["author"] == "right"
+
+
+@pytest.mark.parametrize("to", [["counsel", "a"], ["A", "Counsel"], ["counsel"], ["a", "b", "counsel"]])
+def test_a_redacted_recipient_stays_out_in_any_order_and_case(cluster, to):
+    attributes = {"to": "keywords", "from": "keyword"}
+    cases = cluster.client().create_collection(Importer(cluster).name, attributes=attributes)
+    cases.upload([{"id": "X1", "text": "The advice", "to": ["a", "counsel"], "from": "lay"}])
+    cases.upload([{"id": "X1", "text": "Redacted", "to": ["a"], "from": "redacted"}], replace=True)
+    for name, value in ("to", to), ("from", "Lay"):
+        with pytest.raises(tideline.NotAllUploaded, match=f"attributes.{name}"):
+            cases.upload([{"id": "X1", name: value}], replace=True)
+    cases.upload([{"id": "X1", "to": ["b", "A"]}], replace=True)
+    assert cases.document("X1").attributes == {"to": ["b", "A"], "from": "redacted"}

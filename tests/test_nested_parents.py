@@ -1,5 +1,7 @@
 """A family that is written as a chain of parents is withheld as a whole."""
 
+import json
+import shlex
 from pathlib import Path
 
 import pytest
@@ -8,7 +10,7 @@ from known_issues import KNOWN_ISSUE, promise
 from test_disclose import all_bytes
 from test_exports_after_changes import handed_over, refusal
 from test_family_layouts import WITHHOLD, loaded
-from test_import_ordinary_files import Importer
+from test_import_ordinary_files import Importer, save
 from test_sign_on import mark
 
 FAMILY = {"X1": "", "X2": "X1", "X3": "X2", "X4": "X3", "X5": "X1", "X6": "X5"}
@@ -103,22 +105,100 @@ def test_a_mark_reaches_across_a_slip_sheet_without_a_parent(cluster):
     assert not handed_over(cluster, cases, WITHHOLD, BY_PARENTS).keys() & {"X3", "X4"}
 
 
-def test_no_patch_passes_for_that_of_a_family_and_reaches_only_siblings(cluster):
-    cases = loaded(cluster, "ParentID", FAMILY | OTHERS)
-    words = ["patch", cases.name, "--where=_id=X1", BY_PARENTS, "--set=privileged=true"]
-    assert "only siblings share a parent" in cluster.refuse(*words)
+LAYOUTS = {
+    "ParentID": FAMILY | OTHERS,
+    "BegAttach": {id: it and f"{id[0]}1" for id, it in (FAMILY | OTHERS).items()},
+}
+
+
+def found(cluster, cases, *flags):
+    answer = json.loads(cluster.run("search", cases.name, "--json", "-k", "100", *flags))
+    return sorted(hit["id"] for hit in answer["hits"])
+
+
+def having(cases, name):
+    return sorted(hit.id for hit in cases.ranking(filter={"eq": {name: True}}))
+
+
+@pytest.mark.parametrize("member", ["X1", "X2", "X4"])
+@pytest.mark.parametrize("column", LAYOUTS)
+def test_families_adds_the_attachments_of_a_message_whose_own_cell_is_empty(cluster, column, member):
+    cases = loaded(cluster, column, LAYOUTS[column])
+    flags = [f"--where=_id={member}", f"--families={column.lower()}"]
+    assert found(cluster, cases, *flags) == sorted(handed_over(cluster, cases, *flags)) == sorted(FAMILY)
+    cluster.run("rerun", "out.jsonl.receipts.jsonl")
+    cluster.run("patch", cases.name, *flags, "--set=privileged=true")
+    assert having(cases, "privileged") == sorted(FAMILY)
+
+
+@pytest.mark.parametrize("member", ["X1", "X4"])
+@pytest.mark.parametrize("column", LAYOUTS)
+def test_a_patch_and_a_search_pass_over_a_withheld_family(cluster, column, member):
+    cases = loaded(cluster, column, LAYOUTS[column])
+    cases.add_attributes({"produce": "boolean"})
+    mark(cases, member)
+    flags = ["--match=advice OR annex OR list", f"--families={column.lower()}", WITHHOLD]
+    cluster.run("patch", cases.name, *flags, "--set=produce=true")
+    assert found(cluster, cases, *flags) == having(cases, "produce") == sorted(OTHERS)
+
+
+@pytest.mark.parametrize("column", LAYOUTS)
+def test_a_privileged_parent_that_is_added_stops_an_export(cluster, column):
+    cases = loaded(cluster, column, LAYOUTS[column])
+    mark(cases, "X1")
+    flags = ["--where=_id=X4", f"--families={column.lower()}"]
+    assert "--withhold" in refusal(cluster, cases, *flags)
+    assert sorted(handed_over(cluster, cases, *flags, "--withhold=privileged=true")) == sorted(FAMILY)[1:]
+    assert not handed_over(cluster, cases, *flags, WITHHOLD)
+
+
+@pytest.mark.parametrize("column", LAYOUTS)
+def test_the_command_for_terms_counts_no_part_of_a_family(cluster, column):
+    cases = loaded(cluster, column, LAYOUTS[column])
+    words = ["terms", cases.name, save("terms.txt", "advice\n"), f"--families={column.lower()}"]
+    assert "tideline search --match TERM" in cluster.refuse(*words)
+    assert found(cluster, cases, "--match=advice", words[-1]) == sorted(FAMILY)
+    cluster.run(*words, "--where=_id=Z1")
+
+
+def test_no_search_of_several_collections_has_part_of_a_family(cluster):
+    names = ",".join(loaded(cluster, "ParentID", FAMILY | OTHERS).name for _ in range(2))
+    assert "one at a time" in cluster.refuse("search", names, "--match=advice", BY_PARENTS)
+    cluster.run("search", names, "--match=list", BY_PARENTS)
 
 
 @KNOWN_ISSUE
-@pytest.mark.parametrize("column", ["ParentID", "BegAttach"])
-def test_families_adds_the_attachments_of_a_message_whose_own_cell_is_empty(cluster, column):
-    cases = loaded(cluster, column, {"X1": "", "X2": "X1", "Y1": ""})
-    promise(
-        sorted(handed_over(cluster, cases, "--match=advice", f"--families={column.lower()}")) == ["X1", "X2"]
-    )
+def test_a_term_report_of_the_api_counts_the_attachments_of_a_message_whose_own_cell_is_empty(cluster):
+    cases = loaded(cluster, "BegAttach", {"X1": "", "X2": "X1", "Y1": ""})
+    promise(cases.terms(["advice"], families="begattach").total.hits_with_families == 2)
 
 
-@KNOWN_ISSUE
-def test_a_zero_makes_no_family_of_loose_files(cluster):
+def follow(cluster, message, choice):
+    [line] = [it for it in message.splitlines() if choice in it]
+    cluster.run(*shlex.split(line.split(": tideline ")[1].split(", with")[0].replace("=ID", "=Y1")))
+
+
+@pytest.mark.parametrize("none", ["0", "0000"])
+@pytest.mark.parametrize("column", LAYOUTS)
+def test_a_zero_makes_no_family_of_loose_files(cluster, column, none):
+    cases = loaded(cluster, column, {"Y1": none, "X1": none, "X2": "X1", "Y2": none})
+    by = f"--families={column.lower()}"
+    cluster.refuse("search", cases.name, "--where=_id=X2", by)
+    cluster.refuse("patch", cases.name, "--match=advice", by, "--set=privileged=true")
+    cluster.refuse("terms", cases.name, save("terms.txt", "advice\n"), by)
+    follow(cluster, refusal(cluster, cases, "--match=advice", by), "no family")
+    assert list(handed_over(cluster, cases, "--match=advice", by)) == ["Y1"]
+    assert sorted(handed_over(cluster, cases, "--where=_id=X2", by)) == ["X1", "X2"]
+
+
+@pytest.mark.parametrize(("choice", "free"), [("no family", ["X1", "X2", "Y2"]), ("are one", ["X1", "X2"])])
+def test_only_the_user_says_whether_a_mark_withholds_all_with_a_zero(cluster, choice, free):
     cases = loaded(cluster, "BegAttach", {"Y1": "0", "X1": "X1", "X2": "X1", "Y2": "0"})
-    promise(list(handed_over(cluster, cases, "--match=advice", "--families=begattach")) == ["Y1"])
+    mark(cases, "Y1")
+    follow(cluster, refusal(cluster, cases, WITHHOLD), choice)
+    assert sorted(handed_over(cluster, cases, WITHHOLD)) == free
+
+
+def test_a_message_whose_id_is_zero_has_a_family(cluster):
+    cases = loaded(cluster, "BegAttach", {"0": "0", "1": "0", "2": "2"})
+    assert found(cluster, cases, "--match=advice", "--families=begattach") == ["0", "1"]

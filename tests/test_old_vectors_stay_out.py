@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 import tideline
+from known_issues import KNOWN_ISSUE, promise
 from test_changed_model import change
+from test_exports_after_changes import attempt
 from test_meaning import MAIL, endpoint, node  # noqa: F401
 
 
@@ -43,3 +45,17 @@ def test_a_vector_without_a_text_is_named_and_passes_for_no_new_one(node, endpoi
     assert "photo" not in str(refusal.value)
     mail.upload([{"id": "photo", "vector": endpoint.embed("a beach")}], replace=True, reembed=True)
     assert mail.search(sentence="a beach").hits[0].id == "photo"
+
+
+@KNOWN_ISSUE
+@pytest.mark.parametrize("flag", ["--bring-back=deleted", "--replace"])
+def test_an_export_from_before_a_new_model_brings_no_old_vector_back(node, endpoint, flag):  # noqa: F811
+    mail = node.client().collection("mail")
+    node.run("export", "mail", "--all-attributes", "--with-vectors", "-o", "before.jsonl")
+    mail.write(delete=["lunch"])
+    change(endpoint)
+    embed_anew(mail)
+    attempt(node, "import", "mail", "before.jsonl", flag)
+    id = "cartel" if flag == "--replace" else "lunch"
+    hits = mail.search(sentence=MAIL[id], filter={"eq": {"_id": id}}).hits
+    promise(all(np.isclose(hit.score, 1, atol=0.02) for hit in hits))

@@ -6,11 +6,18 @@ import socket
 import subprocess
 import sys
 import threading
-from contextlib import contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
 
+import h2.config
+import h2.connection
+import h2.events
+import httpx
 import pytest
+from hyperframe.frame import GoAwayFrame
 
 from support import ROOT, TIMEOUT_S
+from tideline._http2 import Http2Client
 
 
 @contextmanager
@@ -88,3 +95,41 @@ cases = tideline.Client().collection({empty.name!r})
 threading.Thread(target=lambda: print(cases.upload(records()).inserted)).start()
 """
     assert output_of(cluster, script) == "3000\n"
+
+
+@contextmanager
+def lingering_proxy():
+    """As nginx may, it sends GOAWAY and its last two answers in one piece, and leaves the connection open."""
+
+    def serve():
+        with listener.accept()[0] as caller:
+            state, streams = h2.connection.H2Connection(h2.config.H2Configuration(client_side=False)), []
+            state.initiate_connection()
+            while len(streams) < 2 and (chunk := caller.recv(1 << 16)):
+                events = state.receive_data(chunk)
+                streams += [it.stream_id for it in events if isinstance(it, h2.events.StreamEnded)]
+                caller.sendall(state.data_to_send())
+            for stream in streams:
+                state.send_headers(stream, [(":status", "200")], end_stream=True)
+            caller.sendall(GoAwayFrame(last_stream_id=max(streams)).serialize() + state.data_to_send())
+            is_over.wait()
+
+    is_over = threading.Event()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+        finally:
+            is_over.set()
+
+
+def test_no_request_waits_out_its_timeout_on_a_connection_that_a_proxy_has_ended():
+    def send(_):
+        # After this error the client's transport sends a request again at once.
+        with suppress(httpx.RemoteProtocolError):
+            timeout = httpx.Timeout(20)
+            client.request("GET", url, headers=httpx.Headers(), content=None, timeout=timeout, extensions={})
+        return "ended"
+
+    with lingering_proxy() as url, closing(Http2Client()) as client, ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(send, range(2))) == ["ended", "ended"]

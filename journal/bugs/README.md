@@ -519,6 +519,11 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [After a change of model, a sentence met an old snapshot's vectors](import-and-export/bug-sentence-meets-an-old-snapshots-vectors.md)
 - [A purged attachment came back apart from its message](import-and-export/bug-purged-attachment-returns-apart-from-its-message.md)
 - [A chain of parents broke in five ways](import-and-export/bug-chains-of-parents-break.md)
+- [`--families` missed parents with an empty cell](import-and-export/bug-families-adds-only-equal-values.md)
+- [A `0` made one family of all loose files](import-and-export/bug-zero-joins-loose-files.md)
+- [A redacted recipient came back in another order or case](import-and-export/bug-redacted-recipient-returns-in-another-order.md)
+- [An old export brings the vectors of an old model back](import-and-export/bug-old-export-brings-old-vectors.md)
+- [A request over HTTP/2 waited out its timeout behind a proxy](import-and-export/bug-http2-request-misses-a-goaway.md)
 - [A tracked letter took a word out of its phrase](import-and-export/bug-tracked-letter-breaks-a-phrase.md)
 - [A load file brought a purged attachment back](import-and-export/bug-load-file-brings-a-purged-attachment-back.md)
 - [Purged mail came back under other names of its columns](import-and-export/bug-purged-mail-returns-under-other-columns.md)

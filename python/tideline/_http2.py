@@ -92,9 +92,8 @@ class Http2Client:
 
     async def _send_on_new_connection(self, request: httpx.Request) -> httpx.Response:
         async def note_step(step: str, details: Mapping[str, Any]) -> None:
-            last = "start_tls" if request.url.scheme == "https" else "connect_tcp"
-            if step == f"connection.{last}.complete":
-                _hide_goaways(details["return_value"])
+            if _has_connected(request, step):
+                _mind_goaways(details["return_value"], hides=True)
 
         request.extensions["trace"] = note_step
         async with self._new_client() as client:
@@ -138,10 +137,16 @@ class Http2Client:
         return task.result()
 
 
-def _hide_goaways(stream: Any) -> None:
+def _has_connected(request: httpx.Request, step: str) -> bool:
+    last = "start_tls" if request.url.scheme == "https" else "connect_tcp"
+    return step == f"connection.{last}.complete"
+
+
+def _mind_goaways(stream: Any, hides: bool) -> None:
     """A proxy may send that frame before its last answer, and httpx reads nothing after it.
 
-    A connection for one request loses nothing by this: if no answer is to come, the proxy closes it.
+    A connection for one request loses nothing by hiding it: if no answer is to come, the proxy closes it.
+    A shared one ends with it. If httpx read more in the same piece, only one request would learn of the end.
     """
     read, unread = stream.read, bytearray()
 
@@ -152,6 +157,8 @@ def _hide_goaways(stream: Any) -> None:
             while len(unread) >= (length := FRAME_HEAD_BYTES + int.from_bytes(unread[:3])):
                 if unread[3] != GOAWAY:
                     frames.extend(unread[:length])
+                elif not hides:
+                    return bytes(frames + unread[:length])
                 del unread[:length]
         return bytes(frames)
 
@@ -162,7 +169,9 @@ async def _send(client: httpx.AsyncClient, request: httpx.Request) -> httpx.Resp
     """httpx times only the request that reads from the connection, and not those that wait behind it."""
     limits, now = request.extensions["timeout"], asyncio.get_running_loop().time
 
-    async def note_progress(step: str, _: object = None) -> None:
+    async def note_progress(step: str, details: Mapping[str, Any]) -> None:
+        if _has_connected(request, step):
+            _mind_goaways(details["return_value"], hides=False)
         if step in ("http2.send_request_body.complete", "chunk") and not silence.expired():
             silence.reschedule(now() + limits["read"])
 
@@ -173,7 +182,7 @@ async def _send(client: httpx.AsyncClient, request: httpx.Request) -> httpx.Resp
             async with aclosing(await client.send(request, stream=True)) as response:
                 async for chunk in response.aiter_bytes():
                     chunks.append(chunk)
-                    await note_progress("chunk")
+                    await note_progress("chunk", {})
     except TimeoutError as fault:
         raise httpx.ReadTimeout("timed out", request=request) from fault
     # The chunks have been decoded already.

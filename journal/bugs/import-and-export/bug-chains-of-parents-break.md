@@ -6,11 +6,11 @@
 
 **Cause.** Only names of shared values counted unasked, and each of those documents was left out of the links.
 
-**Fix.** A parent's id counts unasked if nothing else ties families. A released document joins its parent to its children once that parent is sought, and a slip sheet keeps the parent that its id had. Only zeros and a list of words stand for no parent, and the documents that have `0` or such a word are no siblings. `patch --families` refuses a parent's id.
+**Fix.** A parent's id counts unasked if nothing else ties families. A released document joins its parent to its children once that parent is sought, and a slip sheet keeps the parent that its id had. Only zeros and a list of words stand for no parent, and the documents that have `0` or such a word are no siblings.
 
 **What is left.** A hash leads down from a parent but not up, so a file that leaves alone doesn't find the message above a released archive. An id `0` can't be told from the placeholder, nor a `0` in `BegAttach` from a family that is numbered so: blanking it would part that family, and a leak is worse than a surplus.
-`--families` adds relatives by the filter `related`, which compares one attribute's values. Following ids needs a new filter, and that has not been tried. Exports can't refuse a parent's id as `patch` does, since they withhold by it.
+What `--families` adds has [its own page](bug-families-adds-only-equal-values.md).
 
-**Tests.** `tests/test_nested_parents.py`, of which four are expected to fail in all or in part.
+**Tests.** `tests/test_nested_parents.py`, of which three are expected to fail in all or in part.
 
 **Cost.** An export of such a collection now has the rounds, and the refusals for purged or hidden relatives, that one with `BegAttach` has.

@@ -94,11 +94,16 @@ fn digests(document: &Document, name: &str) -> Vec<Digest> {
     let text = match document.attributes.get(name) {
         _ if name == "text" => &document.text,
         Some(Value::Text(text) | Value::Keyword(text)) => text,
+        // Each of a list counts by itself, so that no other order or company brings it back.
+        Some(list @ Value::Keywords(words)) => {
+            let each = words.iter().map(|it| of("word", it.trim().to_lowercase().as_bytes()));
+            return each.chain([of("value", &list.tagged())]).collect();
+        }
         other => return Vec::from_iter(other.map(|it| of("value", &it.tagged()))),
     };
     match text.trim() {
         "" => Vec::new(),
-        _ => vec![of("text", text.as_bytes()), of("gist", gist(text).as_bytes())],
+        _ => vec![of("text", text.as_bytes()), of("gist", gist(text).to_lowercase().as_bytes())],
     }
 }
 

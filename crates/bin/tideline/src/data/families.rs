@@ -8,16 +8,17 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::{FilterBody, RelatedBody, SearchRequest};
-use tideline_model::Schema;
+use tideline_model::{Schema, Snapshot};
 
 use super::condition::{Condition, all_of};
+use super::kinship::Kinship;
 use super::values::Values;
 use super::vocabulary::is_family;
 
 #[derive(clap::Args)]
 pub struct Families {
-    /// Add every document that has the same value of this keyword as one that is found, whether or not it
-    /// meets the other conditions
+    /// Add the family of each document that is found, whether or not it meets the other conditions: all with
+    /// the same value of this keyword, and the parents whose ids those values are
     #[arg(long = "families", value_name = "ATTRIBUTE")]
     pub by: Option<String>,
     /// Leave out the documents that meet this condition, relatives too. Such as privileged=true
@@ -28,12 +29,49 @@ pub struct Families {
     withhold_families: Vec<String>,
 }
 
+/// What keeps back those members of a withheld family that don't share its value.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Withholder {
+    Filter,
+    /// An export asks a node, which also knows of members that have been removed.
+    Objections,
+}
+
 impl Families {
-    /// The filter for what `found` passes, with its relatives, less what is withheld.
-    pub fn apply(&self, found: Option<FilterBody>, schema: &Schema) -> Result<Option<FilterBody>> {
-        let mut parts = Vec::from_iter(found.map(|found| self.with_relatives(found)));
-        parts.extend(self.withheld(schema)?.into_iter().map(|(_, filter)| FilterBody::Not(Box::new(filter))));
-        Ok(all_of(parts))
+    /// The filter for what `found` passes, with its relatives, less what is withheld. If it names documents, then
+    /// they are those of the snapshot that comes with it.
+    pub async fn apply(
+        &self,
+        found: Option<FilterBody>,
+        values: &Values<'_>,
+        withholder: Withholder,
+    ) -> Result<(Option<FilterBody>, Option<Snapshot>)> {
+        let (mut parts, mut snapshot) = (Vec::new(), values.snapshot);
+        let mut whole = async |by: &str, found: FilterBody| {
+            let mut kinship = Kinship::new(values, by);
+            kinship.snapshot = snapshot;
+            let widened = kinship.widened(&found).await?;
+            snapshot = kinship.snapshot.filter(|_| widened.is_some()).or(snapshot);
+            anyhow::Ok(related(by, widened.unwrap_or(found)))
+        };
+        match (found, &self.by) {
+            (Some(found), Some(by)) => parts.push(whole(by, found).await?),
+            (found, _) => parts.extend(found),
+        }
+        for (_, filter) in self.withheld(&values.remote.schema)? {
+            let filter = match filter {
+                FilterBody::Related(RelatedBody { by, to }) if withholder == Withholder::Filter => {
+                    whole(&by, *to).await?
+                }
+                FilterBody::Related(RelatedBody { ref by, ref to }) => {
+                    Kinship::new(values, by).refuse_placeholders(Some((**to).clone())).await?;
+                    filter
+                }
+                filter => filter,
+            };
+            parts.push(FilterBody::Not(Box::new(filter)));
+        }
+        Ok((all_of(parts), snapshot))
     }
 
     /// Each flag that withholds, as it was written, and the filter for the documents that it leaves out.
@@ -95,13 +133,6 @@ impl Families {
     pub fn is_used(&self) -> bool {
         self.by.is_some() || !self.withhold.is_empty() || !self.withhold_families.is_empty()
     }
-
-    fn with_relatives(&self, filter: FilterBody) -> FilterBody {
-        match &self.by {
-            Some(by) => related(by, filter),
-            None => filter,
-        }
-    }
 }
 
 /// The attributes whose values make a family.
@@ -109,6 +140,6 @@ pub fn family_attributes(schema: &Schema) -> impl Iterator<Item = String> {
     schema.attributes.keys().filter(|name| is_family(name, schema)).cloned()
 }
 
-fn related(by: &str, to: FilterBody) -> FilterBody {
+pub fn related(by: &str, to: FilterBody) -> FilterBody {
     FilterBody::Related(RelatedBody { by: by.to_owned(), to: Box::new(to) })
 }

@@ -9,6 +9,7 @@ mod explain;
 mod export;
 mod families;
 mod import;
+mod kinship;
 mod objections;
 mod patch;
 mod query;

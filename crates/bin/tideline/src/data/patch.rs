@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use tideline_client::{PatchRequest, Secret};
-use tideline_model::{AttributeKind, Change, Edit, Kin, Operation, Patch, Schema, Tie, Value, Write};
+use tideline_model::{AttributeKind, Change, Edit, Operation, Patch, Schema, Value, Write};
 
 use super::Remote;
 use super::condition::attribute;
-use super::families::Families;
+use super::families::{Families, Withholder};
 use super::query::FilterArguments;
 use super::values::Absent;
 use crate::connection::ConnectionArguments;
@@ -54,19 +54,13 @@ pub async fn run(Arguments { collection, ids, edit, scope, families, connection 
     let values = scope.values(&remote, Absent::Refuse)?;
     let listing = scope.request(&values).await?;
     families.check(&values).await?;
-    if let Some(by) = families.by.as_ref().filter(|it| Kin::is_of_family(it) && Tie::names_parent(it)) {
-        bail!(
-            "--families {by}: only siblings share a parent, so the patch would miss the rest of their family. Give an attribute \
-             that the whole family shares, such as begattach, or choose siblings with --where {by}=ID"
-        );
-    }
     // With an idempotency key, the patch takes effect only once however often it is retried.
     let key = &Secret::generate().hash().to_string();
     let name = &remote.name;
     let (count, snapshot) = match listing.filter {
         Some(filter) if ids.is_empty() => {
-            let filter = families.apply(Some(filter), &remote.schema)?.context("the filter is empty")?;
-            let mut request = PatchRequest::new(filter, &edit);
+            let (filter, _) = families.apply(Some(filter), &values, Withholder::Filter).await?;
+            let mut request = PatchRequest::new(filter.context("the filter is empty")?, &edit);
             request.scope = listing.scope;
             request.snapshot = listing.snapshot;
             request.idempotency_key = Some(key.clone());

@@ -13,7 +13,7 @@ use tideline_model::{
 
 use super::condition::{Condition, all_of, attribute, refuse_contradiction};
 use super::conversation::conversation_of;
-use super::families::Families;
+use super::families::{Families, Withholder};
 use super::values::{Absent, Values};
 use super::{Remote, term_list};
 
@@ -200,7 +200,12 @@ async fn vector_of(sentence: String, values: &Values<'_>) -> Result<Option<Vecto
 }
 
 impl QueryArguments {
-    pub(super) async fn prepare(mut self, remote: &Remote, absent: Absent) -> Result<PreparedSearch> {
+    pub(super) async fn prepare(
+        mut self,
+        remote: &Remote,
+        absent: Absent,
+        withholder: Withholder,
+    ) -> Result<PreparedSearch> {
         let expression = self.take_expression(remote.schema.token_rule)?;
         self.check_ranking()?;
         let values = self.scope.values(remote, absent)?;
@@ -208,7 +213,7 @@ impl QueryArguments {
         self.families.check(&values).await?;
         let found = all_of(request.filter.take().into_iter().chain(expression).collect());
         let before_families = found.clone().filter(|_| self.families.by.is_some());
-        request.filter = self.families.apply(found, &remote.schema)?;
+        (request.filter, request.snapshot) = self.families.apply(found, &values, withholder).await?;
         if let Some(path) = &self.vector {
             let read = || json(&std::fs::read_to_string(path)?);
             request.vector =

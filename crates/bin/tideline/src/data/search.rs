@@ -13,6 +13,7 @@ use super::Remote;
 use super::batch::{self, Line};
 use super::collection::spelled;
 use super::condition::shown;
+use super::families::Withholder;
 use super::query::QueryArguments;
 use super::several::Several;
 use super::values::Absent;
@@ -64,7 +65,7 @@ pub async fn run(
     };
     let facets = UniqueMap(facets.iter().map(|text| facet(text, &remote.schema)).collect::<Result<_>>()?);
     let (encoding, syntax) = (query.scope.encoding.clone(), query.scope.syntax());
-    let mut request = query.prepare(&remote, Absent::Tell).await?.request;
+    let mut request = query.prepare(&remote, Absent::Tell, Withholder::Filter).await?.request;
     let cut = Cut::of(&remote, &mut request).await?;
     cut.as_ref().inspect(|cut| eprintln!("note: {cut}"));
     let mut request = SearchRequest { k: Some(k), facets, ..request };

@@ -9,6 +9,7 @@ use tideline_files::SafeCsv;
 
 use super::condition::shown;
 use super::explain::ReportOptions;
+use super::kinship::Kinship;
 use super::query::FilterArguments;
 use super::values::Absent;
 use super::{Remote, term_list};
@@ -51,6 +52,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let terms = term_list::read(&path, scope.encoding.as_deref(), syntax.into(), &remote.schema)?;
     let values = scope.values(&remote, Absent::Refuse)?;
     let narrowed = scope.request(&values).await?;
+    if let Some(by) = &families {
+        Kinship::new(&values, by).require_equal_values(&narrowed.filter).await?;
+    }
     let per = per.map(|period| parse(format!("{period:?}").as_bytes())).transpose()?;
     let request = &TermsRequest {
         terms: terms.into_iter().map(|term| term.written).collect(),

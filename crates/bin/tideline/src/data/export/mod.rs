@@ -20,6 +20,7 @@ use self::clearance::{Clearance, Orphans};
 use self::content::{Chosen, Content};
 use super::Remote;
 use super::condition::all_of;
+use super::families::Withholder;
 use super::objections::WaiverArguments;
 use super::query::{PreparedSearch, QueryArguments};
 use super::values::Absent;
@@ -107,7 +108,8 @@ pub async fn run(
     let clearance = Clearance::new(&remote, &query, &options, &shown)?;
     let (has_families, example) = (query.families.by.is_some(), query.like.clone().map(DocId::from));
     let may_skip = options.skip_hidden || query.scope.snapshot.is_none();
-    let PreparedSearch { mut request, before_families } = query.prepare(&remote, Absent::Refuse).await?;
+    let PreparedSearch { mut request, before_families } =
+        query.prepare(&remote, Absent::Refuse, Withholder::Objections).await?;
     let is_ranked = request.text.is_some() || request.vector.is_some();
     if is_ranked && options.receipts.is_none() {
         clearance.check_receipts(&request).await?;
