@@ -1,14 +1,18 @@
 """A purged attachment stays out although its message went in with an earlier batch or import."""
 
+import enum
 import tracemalloc
+from contextlib import suppress
 
 import pytest
 
+import tideline
 from known_issues import KNOWN_ISSUE, promise
 from support import Proxy
+from test_exports_after_changes import attempt
 from test_import_forms_of_purged_mail import mailbox, numbers
 from test_import_ordinary_files import save
-from test_import_purged_families import KEN, LAYOUTS, first_form, form, purge, rows, volume
+from test_import_purged_families import KEN, LAYOUTS, collection, first_form, form, purge, rows, volume
 
 
 @pytest.mark.parametrize("batch", [1000, 1, 2])
@@ -153,3 +157,44 @@ def test_a_purged_attachment_stays_out_if_its_message_is_set_aside(cluster):
     all[0][3] = "TEXT/gone.txt"
     cluster.run("import", cases.name, volume("VOL002.csv", "BegAttach", all), *KEN)
     promise(numbers(cases, "annex") == [])
+
+
+@pytest.mark.parametrize("purged", ["annex", "annex OR price"])
+def test_a_purged_attachment_stays_out_of_its_family_under_new_bates_numbers(cluster, purged):
+    def produced(prefix):
+        top = f"{prefix}001"
+        lines = [f"{top},F1,,<m0@x>,advice", f"{prefix}002,F1,{top},,annex", f"{prefix}003,F1,{top},,price"]
+        return save(f"{prefix}.csv", "\n".join(["BegBates,Family ID,ParentID,Message ID,Text", *lines, ""]))
+
+    cases = collection(cluster, produced("A"))
+    purge(cases, purged)
+    attempt(cluster, "import", cases.name, produced("B"), *KEN)
+    assert not cases.search(filter={"match": "annex"}).hits
+
+
+@pytest.mark.parametrize("is_purged", [True, False], ids=["purged", "slip sheet"])
+def test_a_message_whose_own_cell_is_empty_keeps_a_purged_attachment_out_of_a_second_upload(
+    cluster, is_purged
+):
+    cases = first_form(cluster, "volume", "BegAttach")
+    purge(cases, "annex")
+    all = [["B001", "", "<m0@x>", "advice n0"], ["B002", "B001", "", "annex n0"]]
+    all += [[f"C{n}", "", "", "other"] for n in range(1, 9)]
+    cases.upload(records("BegAttach", all), batch_size=2)
+    if is_purged:
+        cases.purge(["B001"])
+    else:
+        cases.write([{"id": "B001", "text": "Withheld"}])
+    with suppress(tideline.NotAllUploaded):
+        cases.upload(records("BegAttach", all), batch_size=2)
+    assert numbers(cases, "annex") == []
+
+
+def test_a_record_that_waits_may_have_a_value_of_a_local_class(cluster):
+    class Kind(enum.StrEnum):
+        MEMO = "memo"
+
+    cases = first_form(cluster, "volume", "BegAttach")
+    purge(cases, "annex")
+    cases.upload([{"id": "B002", "begattach": "B001", "text": "x", "custodian": Kind.MEMO}])
+    assert cases.document("B002").attributes["custodian"] == "memo"

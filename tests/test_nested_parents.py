@@ -1,16 +1,21 @@
 """A family that is written as a chain of parents is withheld as a whole."""
 
 import json
+import os
 import shlex
+import subprocess
+import uuid
 from pathlib import Path
 
 import pytest
 
 from known_issues import KNOWN_ISSUE, promise
+from support import PROGRAM, Cluster, eventually
 from test_disclose import all_bytes
 from test_exports_after_changes import handed_over, refusal
 from test_family_layouts import WITHHOLD, loaded
 from test_import_ordinary_files import Importer, save
+from test_import_purged_families import rows, volume
 from test_sign_on import mark
 
 FAMILY = {"X1": "", "X2": "X1", "X3": "X2", "X4": "X3", "X5": "X1", "X6": "X5"}
@@ -202,3 +207,52 @@ def test_only_the_user_says_whether_a_mark_withholds_all_with_a_zero(cluster, ch
 def test_a_message_whose_id_is_zero_has_a_family(cluster):
     cases = loaded(cluster, "BegAttach", {"0": "0", "1": "0", "2": "2"})
     assert found(cluster, cases, "--match=advice", "--families=begattach") == ["0", "1"]
+
+
+@pytest.mark.parametrize(
+    "none",
+    ["-1", str(uuid.UUID(int=0)), "Not Applicable", "Loose", pytest.param("00000000", marks=KNOWN_ISSUE)],
+)
+def test_one_mark_stops_no_export_of_a_stranger_without_a_parent(cluster, none):
+    cases = loaded(cluster, "ParentID", {"X1": none, "X2": "X1", "Y1": none, "Y2": "Y1", "Z1": none})
+    mark(cases, "X1")
+    promise(list(handed_over(cluster, cases, "--match=list")) == ["Z1"])
+
+
+def test_parents_tie_a_family_beside_imported_mail(cluster):
+    cases = loaded(cluster, "ParentID", {"X1": "", "X2": "X1", "Y1": ""})
+    cluster.run("import", cases.name, save("a.eml", "From: a@x.com\n\nLunch?\n"), "--create")
+    mark(cases, "X1")
+    assert "relatives that are marked" in refusal(cluster, cases, "--where=privileged!=true")
+
+
+@pytest.mark.parametrize("corrected", ["Z1", ""])
+def test_a_parent_that_an_overlay_has_corrected_withholds_nothing(cluster, corrected):
+    cases = loaded(cluster, "ParentID", {"X1": "", "X2": "X1", "Y1": "X1", "Y2": "Y1", "Z1": ""})
+    overlay = save("overlay.csv", f"BegBates,ParentID\nY1,{corrected}\n")
+    cluster.run("import", cases.name, overlay, "--replace", "--no-text")
+    mark(cases, "X1")
+    assert sorted(handed_over(cluster, cases, WITHHOLD, BY_PARENTS)) == ["Y1", "Y2", "Z1"]
+
+
+def test_a_family_is_patched_by_a_parents_id_that_its_message_has_too(cluster):
+    cases = loaded(cluster, "ParentID", {"X1": "X1", "X2": "X1", "X3": "X1", "Y1": "Y1"})
+    cluster.run("patch", cases.name, "--where=_id=X2", BY_PARENTS, "--set=privileged=true")
+    assert having(cases, "privileged") == ["X1", "X2", "X3"]
+
+
+@pytest.mark.parametrize("layout", ["BegAttach", pytest.param("ParentID", marks=KNOWN_ISSUE)])
+def test_the_message_of_an_attachment_that_0_9_purged_does_not_leave_without_a_word(
+    tmp_path, previous, layout
+):
+    with Cluster(tmp_path / "cluster", nodes=1, program=previous) as cluster:
+        words = [previous, "import", "cases", volume("in.csv", layout, rows("A", layout)), "--create"]
+        subprocess.run(words, env=os.environ | cluster.env, check=True)
+        cases = cluster.client().collection("cases")
+        cases.purge(["A002", "A003"])
+        eventually("the erasure", lambda: not cases.describe()["erasing"])
+        cluster.install(0, PROGRAM)
+        cluster.wait_until_ready()
+        eventually("the upgrade", lambda: "version 7" not in cluster.run("status").splitlines()[0])
+        assert handed_over(cluster, cases, "--where=_id=A001", "--unrelated=A002,A003")
+        promise(not handed_over(cluster, cases, "--where=_id=A001", f"--families={layout.lower()}"))

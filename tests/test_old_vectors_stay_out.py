@@ -1,5 +1,7 @@
 """After `new_model`, no vector of the model before passes for a new one."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 
@@ -59,3 +61,15 @@ def test_an_export_from_before_a_new_model_brings_no_old_vector_back(node, endpo
     id = "cartel" if flag == "--replace" else "lunch"
     hits = mail.search(sentence=MAIL[id], filter={"eq": {"_id": id}}).hits
     promise(all(np.isclose(hit.score, 1, atol=0.02) for hit in hits))
+
+
+@KNOWN_ISSUE
+def test_a_photo_with_the_present_models_vector_takes_an_overlay_that_embeds_anew(node, endpoint):  # noqa: F811
+    mail = node.client().collection("mail")
+    mail.add_attributes({"tag": "keyword"})
+    change(endpoint)
+    embed_anew(mail)
+    mail.write([{"id": "photo", "vector": endpoint.embed("a beach")}])
+    with suppress(tideline.NotAllUploaded):
+        mail.upload([{"id": "photo", "tag": "seen"}], replace=True, reembed=True)
+    promise(mail.document("photo").attributes == {"tag": "seen"})

@@ -20,7 +20,7 @@ def test_no_distance_reaches_from_one_reading_into_the_next(cluster, change):
 
 @plain_and("fee<sup>1</sup>")
 def test_a_page_of_megabytes_is_whole_in_each_reading(cluster, change):
-    cases = page(cluster, f"cartel {'filler ' * 160_000} {change or 'fee'}")
+    cases = page(cluster, f"cartel {'filler ' * 160_000} {change or 'fee'} {'filler ' * 20_000}")
     promise(texts(cases, filter={"match": "cartel W/170000 fee"}))
 
 

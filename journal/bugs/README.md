@@ -519,6 +519,8 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [After a change of model, a sentence met an old snapshot's vectors](import-and-export/bug-sentence-meets-an-old-snapshots-vectors.md)
 - [A purged attachment came back apart from its message](import-and-export/bug-purged-attachment-returns-apart-from-its-message.md)
 - [A chain of parents broke in five ways](import-and-export/bug-chains-of-parents-break.md)
+- [The cures for chains of parents tied too much, and let two purged attachments in](import-and-export/bug-cures-for-parents-go-too-far.md)
+- [Readings of a whole page made false phrases, copies of files and texts too large to store](import-and-export/bug-whole-readings-reach-too-far.md)
 - [`--families` missed parents with an empty cell](import-and-export/bug-families-adds-only-equal-values.md)
 - [A `0` made one family of all loose files](import-and-export/bug-zero-joins-loose-files.md)
 - [A redacted recipient came back in another order or case](import-and-export/bug-redacted-recipient-returns-in-another-order.md)

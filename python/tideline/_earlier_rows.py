@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterator
 
-from ._families import MESSAGE_ID, Body, Families
+from ._families import MESSAGE_ID, Body, Families, exported_family
 
 #: The node looks at no more holders of one record.
 MOST_HOLDERS = 100
@@ -23,10 +23,14 @@ class EarlierRows:
 
     def add(self, body: Body, is_kept_out: bool = False) -> None:
         id, named = body["id"], self._families.named_by(body)
-        if not named and not is_kept_out:
+        # A message whose own cell is empty heads the family that has its id.
+        may_head = self._families.matter and not exported_family(id)
+        if not (may_head or is_kept_out):
             return
         cells = {name: it for name, it in body.get("attributes", {}).items() if it}
         ids = {name for name in cells if MESSAGE_ID.fullmatch(re.sub("[^a-z]", "", name.lower()))}
+        if not (named or ids or is_kept_out):
+            return
         ties = {it for it in cells if self._families.named_by({"id": id, "attributes": {it: cells[it]}})}
         kept = ids | ties | {self._scope}
         attributes = {name: it for name, it in body.get("attributes", {}).items() if name in kept}

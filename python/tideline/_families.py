@@ -20,12 +20,13 @@ FAMILY = re.compile(
 MESSAGE_ID = re.compile(".*(message|msg)id")
 NO_PARENT = re.compile(
     "|n|na[nt]?|nil|no|none|null|false|blank|empty|unknown|root|top|self|(no)?parent|standalone"
+    "|notapplicable|loose|orphan"
 )
 
 
 def is_placeholder(attribute: str, value: str) -> bool:
     """The likes of `0` and `N/A`. Any word may be a kind of family, but most for a parent are its id."""
-    if re.search("[1-9]", value):
+    if value != "-1" and re.search("[1-9]", value):
         return False
     return "parent" not in attribute.lower() or bool(
         NO_PARENT.fullmatch(re.sub(r"[\W\d_]", "", value.lower()))
@@ -55,6 +56,10 @@ class Families:
         ]
         self._attributes = names if has_message_ids else []
 
+    @property
+    def matter(self) -> bool:
+        return bool(self._attributes)
+
     def named_by(self, body: Body) -> set[str]:
         """The families and parents that a load file's record names, but for the likes of `0` and `N/A`."""
         cells = ((name, body.get("attributes", {}).get(name)) for name in self._attributes)
@@ -71,12 +76,12 @@ class Families:
 
         Where only a family is named, any later record may be the attached message that holds this one.
         """
-        if not self._attributes:
+        if not self.matter:
             yield from bodies
             return
         heads: set[str] = set()
         #: Where each waiting record lies in the file, which has no name and ends with this process.
-        waiting: dict[str, int] = {}
+        waiting: dict[str, int | Body] = {}
         with SpooledTemporaryFile(MOST_WAITING_BYTES) as file:
             for body in bodies:
                 id, named = body["id"], self.named_by(body)
@@ -86,11 +91,18 @@ class Families:
                     {"id": id, "attributes": {n: it for n, it in cells if "parent" in n.lower()}}
                 )
                 if named - {id} and not parents & heads:
-                    waiting[id] = file.tell()
-                    pickle.dump(body, file)
+                    try:
+                        waiting[id] = file.tell()
+                        file.write(pickle.dumps(body))
+                    # A value of a local class, such as an enum, can only wait in memory.
+                    except (pickle.PicklingError, AttributeError, TypeError):
+                        waiting[id] = body
                 else:
                     heads.add(id)
                     yield body
             for id in sorted(waiting, key=lambda id: rank({"id": id})):
-                file.seek(waiting[id])
-                yield pickle.load(file)
+                if isinstance(place := waiting[id], int):
+                    file.seek(place)
+                    yield pickle.load(file)
+                else:
+                    yield place

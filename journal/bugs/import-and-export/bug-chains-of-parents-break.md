@@ -11,6 +11,6 @@
 **What is left.** A hash leads down from a parent but not up, so a file that leaves alone doesn't find the message above a released archive. An id `0` can't be told from the placeholder, nor a `0` in `BegAttach` from a family that is numbered so: blanking it would part that family, and a leak is worse than a surplus.
 What `--families` adds has [its own page](bug-families-adds-only-equal-values.md).
 
-**Tests.** `tests/test_nested_parents.py`, of which three are expected to fail in all or in part.
+**Tests.** `tests/test_nested_parents.py`, of which some are expected to fail in all or in part.
 
 **Cost.** An export of such a collection now has the rounds, and the refusals for purged or hidden relatives, that one with `BegAttach` has.

@@ -6,7 +6,7 @@
 
 **Cause.** The cure for phrases across tracked changes appends 500 bytes on either side of such a word, and positions run on through the joints.
 
-**Fix.** Each reading is now the whole page, up to a megabyte on either side of such a word, so no word lacks its neighbours. Before each stands a line of 100 `ǂ`, which is a letter to every token rule. A model gets only the text before the first such line.
+**Fix.** Each reading is now the whole page, if that has at most a megabyte, so no word lacks its neighbours. Before each stands a line of 100 `ǂ`, which is a letter to every token rule. A model gets only the text before the first such line.
 
 **What failed.** A real gap in the positions needs a new token rule. A gap of words as long as the longest distance would be a million words, and one as long as the page still lets `PRE/n` through. Without the bound, one footnote triples a text, and one of 11 MB could no longer be stored.
 

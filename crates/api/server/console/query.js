@@ -11,6 +11,8 @@ export const PAGE_OF_IDS = 50_000;
 const DEFAULT_WINDOW = 1000;
 // Without a vector, a document is searched for by its first words.
 const LIKE_CHARACTERS = 4000;
+// An import begins each other reading of a page with a line of this letter, which all such pages have in common.
+const READING_GAP = "\nǂ";
 // Each takes two searches, and a batch has at most a thousand.
 const MAX_CHECKED_VALUES = 500;
 // Scripts in which each character is a token.
@@ -131,7 +133,7 @@ function sortOf(query) {
 async function readBox(query, collection, where, signal) {
   if (query.has("like")) {
     const { passages, vector = meanOf(passages), text = "" } = await fetchDocument(collection, query.get("like"), where.snapshot, signal);
-    const ranking = vector ? { vector } : { text: text.slice(0, LIKE_CHARACTERS).toWellFormed() };
+    const ranking = vector ? { vector } : { text: text.slice(0, LIKE_CHARACTERS).split(READING_GAP)[0].toWellFormed() };
     // No passage is very close to the mean, so a least score holds for the first passage and for the middle one.
     const near = passages && [0, Math.floor(passages.length / 2)].map((at) => passages[at].vector);
     return { ranking, near, said: `Ranked by likeness to the ${vector ? "meaning" : "first words"} of ${query.get("like")}.` };

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::{DocId, Document, Kin, Schema};
 
 /// What vendors write for a document that has no parent, in letters alone.
-const NO_PARENT: &str =
-    "n na nan nat nil no none null false blank empty unknown root top self parent noparent standalone";
+const NO_PARENT: &str = "n na nan nat nil no none null false blank empty unknown root top self parent noparent standalone \
+     notapplicable loose orphan";
 
 /// A family whose members may be attached to some document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,7 +37,8 @@ impl Tie {
             let letters = String::from_iter(value.chars().filter(|it| it.is_alphabetic())).to_lowercase();
             !letters.is_empty() && NO_PARENT.split(' ').all(|it| it != letters)
         };
-        !(value.bytes().any(|it| (b'1'..=b'9').contains(&it)) || Self::names_parent(attribute) && may_be_id())
+        let has_number = value != "-1" && value.bytes().any(|it| (b'1'..=b'9').contains(&it));
+        !(has_number || Self::names_parent(attribute) && may_be_id())
     }
 
     /// A document with a family of another name is no namesake, since families may be numbered apart from documents.

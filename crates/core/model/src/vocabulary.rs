@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use regex_lite::Regex;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{AttributeKind, Kin, Schema, Tie, Value};
+use crate::{AttributeKind, Kin, MailMessage, Schema, Tie, Value};
 
 #[derive(Deserialize)]
 struct Words {
@@ -155,10 +155,15 @@ pub fn lists_families(name: &str, schema: &Schema) -> bool {
 
 /// Whether it names a document's parent, and nothing else ties a family. A chain of parents costs a round for each level.
 pub fn stands_in_for_family(name: &str, schema: &Schema) -> bool {
+    // Imported mail has its own, which says nothing of a load file's documents.
+    let is_of_mail = |it: &str| it == "family" && schema.attributes.contains_key(MailMessage::BODY_DIGEST);
     schema.attributes.get(name) == Some(&AttributeKind::Keyword)
         && Kin::is_of_family(name)
         && Tie::names_parent(name)
-        && !schema.attributes.keys().any(|it| is_family(it, schema) || lists_families(it, schema))
+        && !schema
+            .attributes
+            .keys()
+            .any(|it| !is_of_mail(it) && is_family(it, schema) || lists_families(it, schema))
 }
 
 /// Whether the document with this id belongs to a family that is named after it, if there is one. It does if it has no

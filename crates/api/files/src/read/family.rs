@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use mail_parser::{Addr, Address, HeaderName, HeaderValue, Message, MimeHeaders};
 use serde_json::{Value, json};
-use tideline_model::{ADDITIONS, AttributeKind, Date, Digest, Envelope, MailId, MailMessage, is_message_id};
+use tideline_model::{
+    ADDITIONS, AttributeKind, Date, Digest, Envelope, MailId, MailMessage, READING_GAP, is_message_id,
+};
 
 use super::cells::addresses::in_entry;
 use super::headers::ADDRESS_HEADERS;
@@ -289,11 +291,16 @@ impl<'a> Family<'a> {
         if parameter("delsp").is_some_and(|it| it.eq_ignore_ascii_case("yes")) {
             text.text = join_flowed_lines(&text.text);
         }
+        // The other readings of a page only repeat its files.
+        let mut readings =
+            text.text.find(&*READING_GAP).map(|at| text.text.split_off(at)).unwrap_or_default();
+        transfer::take_uuencoded(&mut readings, usize::MAX);
         for (name, bytes) in transfer::take_uuencoded(&mut text.text, MAX_MEMBERS) {
             self.uuencoded.push(uuencoded_record(&name, &bytes));
             self.uuencoded_in.push(self.holder);
             self.check_size()?;
         }
+        text.text += &readings;
         Ok(text)
     }
 

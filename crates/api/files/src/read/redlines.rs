@@ -10,9 +10,12 @@ use html5ever::tokenizer::{Tag, TagKind};
 
 /// Elements within so many others that set text apart are not noticed.
 const MAX_OPEN: usize = 64;
-/// How much is repeated on either side of such a word. A word at the edge lacks its neighbours, so this is enough for the whole of
-/// nearly any page. Without a bound, one footnote could make a long text too large to be stored.
-const CONTEXT_BYTES: usize = 1 << 20;
+/// A word at the edge of a passage lacks its neighbours, so a page up to this size is repeated whole. Without a bound, footnotes
+/// could make a long text too large to be stored.
+const WHOLE_PAGE_BYTES: usize = 1 << 20;
+/// How far the changes reach on either side of such a word, and how much of a longer page is repeated. It is about 80 words of
+/// English. Further off, the page stays as it is, since newsletters hide cells whose content they show again.
+const CONTEXT_BYTES: usize = 500;
 const WITHOUT_END: &str = "area base br col embed hr img input link meta source wbr";
 
 const STRUCK: u8 = 1;
@@ -60,12 +63,17 @@ impl Redlines {
 
     /// The passages of the text that have such an edge within a word, in each of their other readings.
     pub fn readings(&self, text: &str) -> Vec<String> {
-        let mut readings = Vec::new();
-        for passage in self.passages(text) {
+        let (mut readings, changed) = (Vec::new(), self.passages(text));
+        let is_whole = !changed.is_empty() && text.len() <= WHOLE_PAGE_BYTES;
+        for passage in if is_whole { Vec::from_iter(std::iter::once(0..text.len())) } else { changed.clone() }
+        {
             let mut own = [const { String::new() }; 3];
-            self.for_each_word(text, passage.clone(), |_, pieces| {
+            self.for_each_word(text, passage.clone(), |word, pieces| {
+                let next = changed.get(changed.partition_point(|it| it.end <= word.start));
+                let is_far = next.is_none_or(|it| word.start < it.start);
                 for (at, (piece, look)) in pieces.iter().enumerate() {
-                    let is_shown = |change: u8| look & (change | HIDDEN | RAISED) == 0 || piece == "\n";
+                    let is_shown =
+                        |change: u8| is_far || look & (change | HIDDEN | RAISED) == 0 || piece == "\n";
                     own[0].extend(is_shown(STRUCK).then_some(piece.as_str()));
                     own[1].extend(is_shown(INSERTED).then_some(piece.as_str()));
                     own[2].extend([if at > 0 { " " } else { "" }, piece]);

@@ -279,8 +279,13 @@ impl Purges {
         // Another id of the very same family is another attachment.
         let is_own =
             |tie: &Tie| Tie::families_of(suspect.document).any(|it| Kin::of(it.0, it.1) == tie.family);
-        let own = BTreeSet::from_iter(ties.iter().filter(|it| is_own(&it.0)).map(|it| &it.1.id));
-        let tied = ties.into_iter().filter(move |it| !own.contains(&it.1.id)).flat_map(|(tie, form)| {
+        // Only a parent's id shows the very form, since a family keeps its name if it is produced again.
+        let parents = Tie::families_of(suspect.document).filter(|it| Tie::names_parent(it.0));
+        let parents = Vec::from_iter(parents.map(|it| Kin::of(it.0, it.1)));
+        let own =
+            BTreeSet::from_iter(ties.iter().filter(|it| parents.contains(&it.0.family)).map(|it| &it.1.id));
+        let others = ties.into_iter().filter(move |it| !is_own(&it.0) && !own.contains(&it.1.id));
+        let tied = others.flat_map(|(tie, form)| {
             let members = self.by_kin.get(&tie.family).into_iter().flatten();
             members.filter(|it| tie.holds(&form.id, &it.id) && (tie.is_namesake || it.scope == form.scope))
         });

@@ -16,8 +16,13 @@ impl Sightings {
     pub fn links(&self) -> impl Iterator<Item = (&Family, Family)> {
         let is_parent = |(by, parent): &Family| Tie::names_parent(by) && parent != self.id.as_str();
         let is_shown = self.all.iter().any(|it| it.when == When::Shown && it.families.iter().any(is_parent));
-        let counting =
-            self.all.iter().filter(move |it| it.when == if is_shown { When::Shown } else { When::Earlier });
+        let is_there = self.all.iter().any(|it| it.when == When::Shown);
+        let counting = self.all.iter().filter(move |it| match it.when {
+            When::Shown => is_shown,
+            // A next version with the same text is no slip sheet, and has corrected its parent.
+            When::Earlier => !is_shown && (!is_there || it.fate.carried_to.is_empty()),
+            When::Later => false,
+        });
         let above = counting
             .flat_map(|it| &it.families)
             .filter(move |it| is_parent(it) && !Tie::is_placeholder(&it.0, &it.1));

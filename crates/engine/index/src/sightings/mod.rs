@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tideline_model::objections::{
     Bond, Family, Fate, Mark, ScopedFamily, Sighting, Sightings, SightingsQuery, When,
 };
-use tideline_model::vocabulary::{Judge, Verdict, may_head_family};
+use tideline_model::vocabulary::{Judge, Verdict, is_bare_number, may_head_family};
 use tideline_model::{DocId, Document, Held, Pacer, Result, Snapshot, Tie, ValidatedAccessFilter, Value};
 
 use crate::View;
@@ -460,8 +460,11 @@ fn families_of(document: &Document, query: &SightingsQuery) -> Vec<Family> {
     for by in query.families.keys() {
         let own = document.attributes.get(by).map_or(&[][..], words);
         // The documents without a parent are no siblings. Padded zeros may be the first id, so they still count.
-        let is_none =
-            |it: &str| Tie::names_parent(by) && Tie::is_placeholder(by, it) && !it.starts_with("00");
+        let is_none = |it: &str| {
+            Tie::names_parent(by)
+                && Tie::is_placeholder(by, it)
+                && !(it.starts_with("00") && is_bare_number(it))
+        };
         families.extend(own.iter().filter(|it| !is_none(it)).map(|family| (by.clone(), family.clone())));
         if may_head_family(id, by, !own.is_empty()) && !own.iter().any(|it| it == id) {
             families.push((by.clone(), id.to_owned()));
