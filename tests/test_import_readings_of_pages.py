@@ -82,7 +82,7 @@ def test_more_like_this_finds_the_like_and_not_all_mail_with_a_trademark(visit, 
         f"Our offer for the Houston pipeline ends Friday. Acme{mark}",
         "We accept your offer for the Houston pipeline.",
     ]
-    pages += [f"Brand{n}{mark}" for n in range(12)] + [f"plain{n}" for n in range(200)]
+    pages += [f"Brand{mark} {n}" for n in range(12)] + [f"plain{n}" for n in range(200)]
     for number, body in enumerate(pages):
         save(f"mail/{number}.eml", f"From: a@x.com\nContent-Type: text/html\n\n<p>{body}</p>\n")
     cluster.run("import", into.name, "mail", "--create")
