@@ -11,7 +11,7 @@ use tideline_api::{FilterBody, RelatedBody, SearchRequest};
 use tideline_model::{Schema, Snapshot};
 
 use super::condition::{Condition, all_of};
-use super::kinship::Kinship;
+use super::kinship::{Kinship, related};
 use super::values::Values;
 use super::vocabulary::is_family;
 
@@ -138,8 +138,4 @@ impl Families {
 /// The attributes whose values make a family.
 pub fn family_attributes(schema: &Schema) -> impl Iterator<Item = String> {
     schema.attributes.keys().filter(|name| is_family(name, schema)).cloned()
-}
-
-pub fn related(by: &str, to: FilterBody) -> FilterBody {
-    FilterBody::Related(RelatedBody { by: by.to_owned(), to: Box::new(to) })
 }

@@ -6,13 +6,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
-use tideline_api::{Attribute, FilterBody, HitBody, SearchRequest};
+use tideline_api::{Attribute, FilterBody, HitBody, RelatedBody, SearchRequest};
 use tideline_model::vocabulary::{is_family, is_thread, may_head_family};
 use tideline_model::{AttributeKind, Filter, Kin, Snapshot, Tie};
 
 use super::REPORT_TIMEOUT_MS;
 use super::condition::{all_of, entry};
-use super::families::related;
 use super::values::Values;
 
 const HITS_A_PAGE: usize = 10_000;
@@ -228,4 +227,8 @@ fn among(attribute: &str, values: impl IntoIterator<Item = impl ToString>) -> Fi
         attribute,
         values.into_iter().map(|it| Attribute::Keyword(it.to_string())).collect(),
     ))
+}
+
+pub fn related(by: &str, to: FilterBody) -> FilterBody {
+    FilterBody::Related(RelatedBody { by: by.to_owned(), to: Box::new(to) })
 }
