@@ -23,7 +23,9 @@ def cluster(previous, tmp_path_factory):
 
 @pytest.mark.parametrize("seed", range(2))
 def test_a_load_knows_the_earlier_versions_of_its_documents(empty, seed):
-    loads.test_no_mix_of_loads_and_deletes_lets_a_record_that_was_loaded_before_undo_a_patch(empty, seed)
+    loads.test_no_mix_of_loads_and_deletes_lets_a_record_that_was_loaded_before_undo_a_patch(
+        empty, seed, ["text"]
+    )
 
 
 def test_a_load_tells_nothing_of_a_hidden_version(cluster, empty):

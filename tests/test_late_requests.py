@@ -479,10 +479,11 @@ def test_a_write_on_a_fresh_read_is_not_late_for_a_request_that_changed_nothing(
             "purge": ("/purge", {"scope": "m1"}),
         }[take_back]
         before = curl.send("GET")
-        assert curl.works("POST", path, body, before.headers["Tideline-Position"])
+        answer = curl.send("POST", path, body, before.headers["Tideline-Position"]).json()
     write = upsert("b" if take_back == "purge" else "a", matter="m1", privileged=False)
     assert not curl.works("POST", "/write", write | {"if_unchanged_since": before.json()["snapshot"]})
-    assert curl.works("POST", "/write", write | {"if_unchanged_since": curl.send("GET").json()["snapshot"]})
+    assert curl.send("GET").json()["snapshot"] == answer["snapshot"]
+    assert curl.works("POST", "/write", write | {"if_unchanged_since": answer["snapshot"]})
 
 
 @pytest.mark.parametrize("request_", ["purge-of-a-reused-id", "purge-in-a-namesake", "resent-load"])
@@ -507,6 +508,31 @@ def test_a_request_without_effect_makes_no_write_late(cluster, request_):
         date = position()
         assert "Tideline-Late" in curl.send("POST", "/purge", {"scope": "m1"}).headers
     assert curl.works("POST", "/write", upsert("a", matter="m1", privileged=False), date)
+
+
+def test_a_load_that_is_refused_as_late_affirms_nothing(cluster):
+    curl = Curl(cluster, "collections/late-load")
+    assert curl.works("PUT", "", {"attributes": {"privileged": "boolean"}})
+    kept, lifted = (upsert(id, privileged=id == "kept")["upsert"][0] for id in ("kept", "lifted"))
+    assert curl.works("POST", "/load", {"documents": [kept, lifted]})
+    early = curl.send("GET").headers["Tideline-Position"]
+    assert curl.works("POST", "/write", upsert("lifted", privileged=True), early)
+    date = curl.send("GET").headers["Tideline-Position"]
+    refusal = curl.send("POST", "/load", {"documents": [kept, lifted], "replace": True}, early)
+    assert "Tideline-Late" in refusal.headers
+    assert curl.works("POST", "/write", upsert("kept", privileged=False), date)
+
+
+@KNOWN_ISSUE
+def test_a_late_conditional_write_lifts_no_mark_after_the_restore_of_its_snapshot(cluster, tmp_path):
+    curl, marked = Curl(cluster, "collections/restored-mark"), upsert("a", privileged=True)["upsert"]
+    curl.send("PUT", "", {"attributes": {"privileged": "boolean"}}).raise_for_status()
+    since = curl.send("POST", "/load", {"documents": marked}).json()["snapshot"]
+    cluster.run("backup", "restored-mark", "--archive", tmp_path / "archive")
+    curl.send("POST", "/load", {"documents": marked, "replace": True}).raise_for_status()
+    curl.send("DELETE").raise_for_status()
+    cluster.run("restore", "restored-mark", "--archive", tmp_path / "archive")
+    assert not curl.works("POST", "/write", upsert("a", privileged=False) | {"if_unchanged_since": since})
 
 
 def test_curl_needs_a_date_only_to_undo_a_purge(cluster, empty):

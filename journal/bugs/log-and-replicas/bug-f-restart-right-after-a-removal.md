@@ -16,7 +16,7 @@ which earlier programs answer too. A removal says `not_found` only when the same
 
 The scenario now switches a node off at the moment when a removal ends in either way. Its faults and limits are the same.
 
-**Tests.** `a_removal_waits_for_a_vote_of_which_its_node_has_not_heard` and `a_repeated_removal_ends_only_when_the_vote_has_gone` fail without the fix. `the_last_two_nodes_restart_right_after_a_voter_is_removed` runs the seed.
+**Tests.** `a_removal_waits_for_a_vote_of_which_its_node_has_not_heard` and `a_repeated_removal_ends_only_when_the_vote_has_gone` fail without the fix. The first drains a follower, since a leader may hand over to the node that must not know. `the_last_two_nodes_restart_right_after_a_voter_is_removed` runs the seed.
 
 **Cost.** One more call for each removal, and a few seconds if the node is a learner. While a removed node can't lose its vote, the removal of an unknown name gets `outcome_unknown` after 20 s.
 A removal that is sent to a node of 0.5.0 or earlier still has the bug.

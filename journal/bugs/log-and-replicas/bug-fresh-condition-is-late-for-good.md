@@ -6,8 +6,10 @@
 
 **Cause.** Such a write is dated by its snapshot. Those requests take earlier writes back, and didn't move the snapshot, so no read gave a later date.
 
-**Fix.** An empty write follows an affirmation, and a purge that finds nothing. That also keeps a restore from dating a waiting write behind them, which let one lift a mark. Ignoring what was taken back after the last write would have let late writes through again.
+**Fix.** The entry that takes writes back counts as an empty write, and a load answers with that snapshot. So a restore of a later backup no longer dates a waiting write behind it, which let one lift a mark. A first cure made a second entry, and a kill between the two brought the bug back. Ignoring what was taken back after the last write would have let late writes through again.
 
 **Test.** `test_a_write_on_a_fresh_read_is_not_late_for_a_request_that_changed_nothing`. `test_a_matter_leaves_every_disk_and_archive_and_the_others_still_verify` now expects the new snapshot from a repeated purge.
 
-**Cost.** One more entry of the log for such a request.
+**Cost.** A load plans once more if any of its documents changes while it affirms.
+
+**What is left.** If the very snapshot of a waiting write's condition is restored, that write can't be told from one on a fresh read, and may lift a mark: `test_a_late_conditional_write_lifts_no_mark_after_the_restore_of_its_snapshot`.

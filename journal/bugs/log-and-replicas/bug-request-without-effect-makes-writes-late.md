@@ -6,8 +6,8 @@
 
 **Cause.** Both left their record in the log first. Only dated purges were checked before it, and the load looked its key up afterwards.
 
-**Fix.** An undated purge passes the guard of its writes before the record, and a load whose key is taken affirms nothing.
+**Fix.** An undated purge and a load pass the guard of their writes before the record, and a load whose key is taken affirms nothing. The first cure took a failed look-up of the key for a taken key. A load during a lost quorum then affirmed nothing, and a late patch lifted its mark. That error now ends the load.
 
-**Test.** `test_a_request_without_effect_makes_no_write_late`.
+**Test.** `test_a_request_without_effect_makes_no_write_late` and `test_a_load_that_is_refused_as_late_affirms_nothing`. The failed look-up was staged only outside the project, by pausing two voters under sixteen loaders.
 
 **Cost.** An undated purge asks the shards about its ids once more.

@@ -76,21 +76,18 @@ impl Node {
         };
         require_current(&found, &listing, found.scope_purged_at(&scope.value).unwrap_or_default())?;
         for ids in listing.ids.chunks(IDS_PER_WRITE).filter(|_| sent == Sent::Undated) {
-            let (guard, state) = (self.guard(name), self.log.cluster_state());
-            guard.study(&state, &found, &Write::new(ids.iter().cloned().map(Change::Purge).collect()));
-            guard.check(state, None).await?;
+            self.require_timely(name, ids.iter().cloned().map(Change::Purge).collect()).await?;
         }
-        let (listed_at, purged_before) = (found.last_write, self.record_scope_purge(name, &scope).await?);
+        let (listed_chain, purged_before) = (found.chain, self.record_scope_purge(name, &scope).await?);
         let found = self.log.cluster_state().collection_by_id(found.id)?.clone();
-        if found.last_write > listed_at {
+        if found.chain != listed_chain {
             drop(listing);
             listing = self.list_purgeable(&found, scope, shared).await?;
         }
         require_current(&found, &listing, purged_before)?;
         let kept = if shared == Some(Shared::Keep) { listing.shared.len() as u64 } else { 0 };
         let mut purged = PurgedScope { snapshot: found.last_write, documents: 0, kept };
-        // With nothing to purge it makes an empty write, whose snapshot dates a later write behind the record.
-        for ids in listing.ids.chunks(IDS_PER_WRITE).chain(listing.ids.is_empty().then_some(&[][..])) {
+        for ids in listing.ids.chunks(IDS_PER_WRITE) {
             let check = |cluster_state| {
                 let checked = self.check_members(cluster_state, &found, &listing.scope, ids, shared);
                 checked.map_err(as_write_error).boxed()

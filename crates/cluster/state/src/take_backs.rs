@@ -62,6 +62,8 @@ impl ClusterState {
                 self.collection_mut(id).take_backs.last_affirmation = at;
             }
         }
+        // It counts as an empty write, since only a later snapshot dates a conditional write behind it.
+        self.collection_mut(id).last_write = at;
         Ok(at)
     }
 

@@ -276,12 +276,12 @@ async fn slow_highlights_do_not_keep_another_users_long_text_waiting() {
 async fn highlights_that_prove_slow_halfway_are_whole() {
     let (_folder, serve) = Serve::in_new_folder().await;
     serve.ok("PUT /v1/collections/cases", json!({})).await;
-    let documents = ["x", "y", "z"].map(|id| json!({"id": id, "text": "a ".repeat(600) + "z"}));
+    let documents = ["x", "y", "z"].map(|id| json!({"id": id, "text": "a ".repeat(6000) + "z"}));
     serve.ok("POST /v1/collections/cases/write", json!({"upsert": documents})).await;
     let body = json!({"filter": slow_to_highlight(1000), "include": ["highlights"]});
     let answer = serve.ok("POST /v1/collections/cases/search", body).await;
     for hit in 0..3 {
-        assert_eq!(answer["hits"][hit]["highlights"], json!([{"start": 1200, "end": 1201, "text": "z"}]));
+        assert_eq!(answer["hits"][hit]["highlights"], json!([{"start": 12_000, "end": 12_001, "text": "z"}]));
     }
 }
 

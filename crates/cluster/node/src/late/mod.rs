@@ -23,8 +23,8 @@ use tideline_state::{
     AttributeBits, ClusterState, Collection, Command, Concern, IdHashes, KeysAndGrants, Stage, TakeBack,
 };
 
+use crate::Node;
 use crate::writes::as_write_error;
-use crate::{Node, WriteTarget};
 
 /// Patches that may set a protection say so in the log, as if they also named an attribute of this name, and one that
 /// has it before each of theirs. So ordinary tags send no commit back.
@@ -154,23 +154,33 @@ impl KnownProtections {
 
 impl Node {
     /// Makes late every earlier write that would change a protection of these documents, which a load has found as it
-    /// wants them at the snapshot `planned_at`. Returns whether it is certain that they still are.
+    /// wants them at the snapshot `planned_at`. Returns a snapshot behind that, if it is certain that none of the
+    /// `planned` documents has changed by then.
     pub(crate) async fn affirm(
         &self,
         id: CollectionId,
-        ids: Vec<DocId>,
+        [ids, planned]: [Vec<DocId>; 2],
         planned_at: Snapshot,
-    ) -> Result<bool> {
+    ) -> Result<Option<Snapshot>> {
         let ids = self.env.compute(ids.len() as u64, move || IdHashes::of_all(ids.iter())).await;
-        self.commit(Command::TakeBack(id, TakeBack::Affirm(ids.clone()))).await?;
+        self.commit(Command::TakeBack(id, TakeBack::Affirm(ids))).await?;
         let state = self.log.cluster_state();
-        let now = state.collection_by_id(id)?.clone();
-        // The load may write nothing, and only a later snapshot dates a conditional write behind the affirmation.
-        Box::pin(self.write(WriteTarget::new(&now.name), Write::default())).await?;
-        let is_spared = move || {
-            now.last_write <= planned_at || state.has_spared(&now, &ids, Concern::Everything, planned_at)
+        let (now, count) = (state.collection_by_id(id)?.clone(), planned.len() as u64);
+        let spared_through = move || {
+            let planned = IdHashes::of_all(planned.iter());
+            state.has_spared(&now, &planned, Concern::Everything, planned_at).then_some(now.last_write)
         };
-        Ok(self.env.compute(0, is_spared).await)
+        Ok(self.env.compute(count, spared_through).await)
+    }
+
+    /// Fails if these changes would be refused as late. A request asks before it takes others back, so that it has no
+    /// effect if it is refused.
+    pub(crate) async fn require_timely(&self, name: Dated<&str>, changes: Vec<Change>) -> Result<()> {
+        let (guard, state) = (self.guard(name), self.log.cluster_state());
+        let write = Write::new(changes);
+        let ids = IdHashes::of_all(write.changes.iter().map(Change::id));
+        guard.study(&state, addressee(&state, name)?, &write);
+        guard.check(state, Some(&ids)).await.map(drop)
     }
 
     /// The attributes that can protect a document, if the cluster can record that they have been affirmed.

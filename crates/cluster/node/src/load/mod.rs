@@ -33,7 +33,7 @@ use std::sync::Arc;
 use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tideline_model::{
-    Change, Digest, DocId, Document, ErasedScope, Error, ErrorCode, Held, KeptVersion, LastVersion,
+    Change, Dated, Digest, DocId, Document, ErasedScope, Error, ErrorCode, Held, KeptVersion, LastVersion,
     MailMessage, MailObjection, Pacer, PastQuery, Result, Schema, Snapshot, Superseded,
     ValidatedAccessFilter, Value, Version, Write,
 };
@@ -474,8 +474,8 @@ impl<'a> Loader<'a> {
 
     /// Writes the plan's documents. Returns `None` if one of them has changed meanwhile, so that nothing was written
     /// and another plan is needed.
-    pub async fn commit(&mut self, plan: LoadPlan) -> Result<Option<Loaded>> {
-        if !self.affirm(&plan).await? {
+    pub async fn commit(&mut self, mut plan: LoadPlan) -> Result<Option<Loaded>> {
+        if !Box::pin(self.affirm(&mut plan)).await? {
             return Ok(None);
         }
         let (planned, last_purge) = (plan.documents.len(), plan.last_purge);
@@ -508,7 +508,7 @@ impl<'a> Loader<'a> {
     }
 
     /// A load that replaces may be sent to take a wrong one back, and then finds nothing to write. Returns whether the plan stands.
-    async fn affirm(&mut self, plan: &LoadPlan) -> Result<bool> {
+    async fn affirm(&mut self, plan: &mut LoadPlan) -> Result<bool> {
         if !self.load.replaces || plan.refusal().is_some() {
             return Ok(true);
         }
@@ -519,16 +519,29 @@ impl<'a> Loader<'a> {
         };
         let places = (0..plan.verdicts.len()).filter(is_due).filter(|&it| self.affirmed.insert(it));
         let ids = Vec::from_iter(places.map(|place| plan.verdicts[place].0.clone()));
-        if !ids.is_empty()
-            && let Some(name) = self.target.key()
-        {
+        if ids.is_empty() {
+            return Ok(true);
+        }
+        if let Some(name) = self.target.key() {
             let key = IdempotencyKey::for_request(&name, self.request);
             // A copy of a load that has taken effect has none itself.
-            if self.node.replication.writer.first_answer(self.target.collection, key).await.is_some() {
-                return Ok(true);
+            if let Some(first) = self.node.replication.writer.first_answer(self.target.collection, key).await
+            {
+                return first.map(|_| true);
             }
         }
-        Ok(ids.is_empty() || self.node.affirm(self.collection.id, ids, plan.snapshot).await?)
+        let scope = self.collection.schema.scoped_by().map(|it| it.0.to_owned());
+        let outline = |document: &Document| {
+            let value = |name: &String| Some((name.clone(), document.attributes.get(name)?.clone()));
+            let attributes = names.iter().chain(&scope).filter_map(value).collect();
+            Change::Upsert(Document { id: document.id.clone(), attributes, ..Document::default() })
+        };
+        let name = Dated(self.target.collection, self.target.sent);
+        self.node.require_timely(name, plan.documents.values().map(outline).collect()).await?;
+        let planned = Vec::from_iter(plan.verdicts.iter().map(|it| it.0.clone()));
+        let later = self.node.affirm(self.collection.id, [ids, planned], plan.snapshot).await?;
+        plan.snapshot = later.unwrap_or(plan.snapshot);
+        Ok(later.is_some())
     }
 
     async fn commit_without_key(&self, mut plan: LoadPlan) -> Result<Loaded> {

@@ -85,7 +85,9 @@ async fn a_removal_waits_for_a_vote_of_which_its_node_has_not_heard() {
     let [others @ .., asked] = &cluster.nodes[..] else { unreachable!() };
     let sees_vote = |node: &Arc<Node>| node.log.status().voters.contains(&NodeId(4));
     asked.drop_collection(CASES).await.unwrap();
-    asked.drain_node("n3", true).await.unwrap();
+    // A leader that is drained may hand over to n4, which would then know.
+    let follower = if asked.log.status().leader == Some(NodeId(3)) { "n2" } else { "n3" };
+    asked.drain_node(follower, true).await.unwrap();
     sleep(Duration::from_millis(500)).await;
     let heals_at = Instant::now() + Duration::from_secs(4);
     cluster.decide_calls(move |call| {
