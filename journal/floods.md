@@ -24,11 +24,28 @@ Four nodes coordinate for twelve, and the others send 200 searches a second in b
 | 600 batches of 100 | 1,367 | 0 | 0 |
 | 30 such batches | 9 | 0 | 0 |
 
-We took 64, so that one user's burst of 60 is no flood, and 1,024 for batches, so that a lone batch on three nodes is as before.
-With the final rules, five seeds of each of the first three rows missed 0 to 0.64% in 5 s. With those rules off, one seed each missed 66%, missed 11%, and kept a node from reaching the log.
+At first we took 64, so that one user's burst of 60 was no flood, and 1,024 for batches, so that a lone batch on three nodes is as before.
+With those rules, five seeds of each of the first three rows missed 0 to 0.64% in 5 s. With those rules off, one seed each missed 66%, missed 11%, and kept a node from reaching the log.
 With links of two fifths of that size, which the others fill to 63%, the draft at 128 did not help beside deep searches: 98% missed. The first 128 were seconds of the links' time.
 
 On the 33 machines, in one run each, the others then missed 0.72% beside 600 batches and 0.015% beside 600 deep searches. None of them was refused beside the batches.
+
+## More seeds
+
+The test later failed with 12 of 1,023, after a change that only moved the simulation's draws. So we ran 24 seeds beside 600 deep searches, each with another corpus. The five had been lucky.
+We chose on seeds 0 to 7, and checked on 8 to 23. The flood begins at a number in the cluster, and gets its whole limit at a headroom of the other users.
+
+| begins at, headroom | missed of about 7,900, seeds 0 to 7 | of about 15,900, seeds 8 to 23 | the worst seed |
+|---|---|---|---|
+| 64, 2 | 234 | 46 | 18% |
+| 64, 3 | 155 | | 10% |
+| 64, 2, and half the least limit | 260 | | 25% |
+| 32, 2 | 29 | 52 | 4% |
+| 32, 2, and half the least limit | 31 | | 1.7% |
+| **32, 3** | 58 | 14 | 5% |
+
+One seed of the 24 is still over 1%, where three were, and it is an expected failure. The bad seeds are those with the costliest deep searches, of which the first few fill the links before any has ended.
+The flood itself had 2,900 served in place of 3,150. One user's burst of over 32 now waits while others search. This was not run on separate machines.
 
 ## What it costs
 

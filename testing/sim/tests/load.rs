@@ -187,19 +187,28 @@ fn with_coordinators(seed: u64) -> BusyCluster {
     cluster
 }
 
+const DEEP_FLOOD: Senders = Senders { pace: Pace::InFlight(600), ..GREEDY };
+
+/// Fails with the counts unless the other users miss under one search in a hundred.
+fn spares_the_others(seed: u64, flood: Senders) -> Result<(), String> {
+    let bursts = Senders { pace: Pace::InBursts(200.0), ..LAWYERS };
+    let others = with_coordinators(seed).run(5, &[bursts, flood]).remove(0);
+    let (missed, in_time) = (others.missed(), others.in_time());
+    if missed * 100 < in_time { Ok(()) } else { Err(format!("{seed}: {missed} of {in_time}")) }
+}
+
+#[test]
+#[should_panic = "a known issue"]
+fn a_flood_of_the_costliest_searches_makes_next_to_none_of_the_others_miss() {
+    (3..13).into_par_iter().try_for_each(|seed| spares_the_others(seed, DEEP_FLOOD)).expect("a known issue");
+}
+
 #[test]
 fn one_users_600_searches_or_batches_make_next_to_none_of_the_others_miss_in_a_large_cluster() {
-    let deep = Senders { pace: Pace::InFlight(600), ..GREEDY };
-    let plain = Senders { are_heavy: false, ..deep };
-    let floods = [deep, plain, Senders { pace: Pace::Batches(600, 100), ..plain }];
-    floods.into_par_iter().enumerate().for_each(|(seed, flood)| {
-        let bursts = Senders { pace: Pace::InBursts(200.0), ..LAWYERS };
-        let others = with_coordinators(seed as u64).run(5, &[bursts, flood]).remove(0);
-        assert!(
-            others.missed() * 100 < others.in_time(),
-            "{seed}: {} of {}",
-            others.missed(),
-            others.in_time()
-        );
-    });
+    let plain = Senders { are_heavy: false, ..DEEP_FLOOD };
+    let floods = [DEEP_FLOOD, plain, Senders { pace: Pace::Batches(600, 100), ..plain }];
+    floods
+        .into_par_iter()
+        .enumerate()
+        .for_each(|(seed, flood)| spares_the_others(seed as u64, flood).unwrap());
 }

@@ -13,14 +13,14 @@ use super::fading::FadingSum;
 use crate::Account;
 
 /// So many searches in flight are no flood: in the whole cluster, and on each node.
-const LEAST_IN_CLUSTER: f64 = 64.0;
+const LEAST_IN_CLUSTER: f64 = 32.0;
 const LEAST_ON_NODE: f64 = 8.0;
 /// A flood harms nobody unless so many searches of other users end in a goal.
 const LEAST_COMPANY: f64 = 3.0;
 /// A flood is over once none of its searches has had to wait for this many goals.
 const HOLD_GOALS: u32 = 2;
 /// With this headroom of the other users, a flood may run as many searches as it has had answered in a goal.
-const FULL_HEADROOM: f64 = 2.0;
+const FULL_HEADROOM: f64 = 3.0;
 
 /// How many searches run or wait on this node.
 #[derive(Clone, Copy)]
