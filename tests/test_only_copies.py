@@ -150,18 +150,32 @@ def test_a_matter_is_closed_apart_again_after_going_back(sites, tmp_path):  # no
     promise(code == 0, said)
 
 
-def test_a_rebuilt_site_is_promoted_beside_a_held_matter_that_stayed_apart(sites, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("trusts_the_lost_site", [True, pytest.param(False, marks=KNOWN_ISSUE)])
+def test_a_rebuilt_site_is_promoted_beside_a_held_matter_that_stayed_apart(
+    sites,  # noqa: F811
+    tmp_path,
+    trusts_the_lost_site,
+):
     apart, other = Case(sites.first), Case(sites.first)
     with sites.following():
         sites.back_up(apart, other)
-    close_apart(apart, "case-1")
-    sites.first.run("backup", *ALL)
+    close_apart(apart)
+    # Only the regular archive has this hold.
+    Path("cold").rename("unplugged")
+    apart.ok("PUT", "/holds/case-1")
+    sites.first.refuse("backup", *ALL)
     sites.second.run("collection", "promote", "--all")
+    Path("unplugged").rename("cold")
+    lost_key = ["--signer", manifest_of(apart.folder)["seal"]["signer"]]
     with Cluster(tmp_path / "rebuilt", nodes=1) as rebuilt:
         back = Sites(sites.second, rebuilt, tmp_path / "back")
         with back.following():
             back.back_up(sites.copy(other))
-        rebuilt.run("collection", "promote", "--all", *TRUST)
+        trust = [*TRUST, *lost_key * trusts_the_lost_site]
+        code, said = command(rebuilt, PROGRAM, "collection", "promote", "--all", *trust)
+        promise(code == 0, said)
+        rebuilt.run("restore", *COLD, *lost_key)
+        assert holds(Case(rebuilt, apart.name)) == ["case-1"]
 
 
 def test_a_hold_that_is_released_after_an_opening_does_not_return(sites):  # noqa: F811

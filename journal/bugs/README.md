@@ -750,6 +750,11 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A force that lost a hold stopped the backups of a matter that was closed apart](archives-and-purges/bug-lost-hold-stops-a-matter-closed-apart.md)
 - [A drill under 0.9.0 was no drill after the upgrade](archives-and-purges/bug-drill-of-0-9-is-no-drill.md)
 - [A rebuilt site refused the holds that a lost site had recorded](archives-and-purges/bug-rebuilt-site-refuses-a-lost-sites-holds.md)
+- [A retired key displaced a legal hold](archives-and-purges/bug-retired-key-displaces-a-hold.md)
+- [A drop passed although an archive lacked a purge from before the upgrade](archives-and-purges/bug-unnamed-copy-hides-a-missing-purge.md)
+- [A follower refused closings after its nodes' upgrade](archives-and-purges/bug-follower-remembers-old-nodes.md)
+- [The release of a hold waited for archives that the backup hadn't named](archives-and-purges/bug-release-waits-for-another-archive.md)
+- [Two refusals gave wrong advice](archives-and-purges/bug-advice-on-drills-and-disks.md)
 - [Three restores failed without need, or halfway](archives-and-purges/bug-restore-fails-for-what-it-need-not-do.md)
 - [A separate archive is left with the wrong site](archives-and-purges/bug-separate-archive-has-the-wrong-owner.md)
 - [A salvage withheld the only copy of lost writes](archives-and-purges/bug-salvage-withholds-a-closed-matters-quarantine.md)

@@ -16,3 +16,5 @@
 That costs a few reads for each such release. The tests are `test_a_replaced_site_releases_no_hold_in_an_archive_that_the_promotion_could_not_reach` and `test_a_replaced_site_releases_no_hold_of_a_matter_that_was_idle_before_its_closing`.
 
 It fails in three cases. An archive that can't be read passes, or else the loss of any would stop all releases. After an opening the copy is an ordinary backup, and a replaced site may have those. And 0.9.0 doesn't look.
+
+A model that tested those cures found a fourth. A site that is upgraded only after its replacement has no location in its log, since 0.9.0 recorded none, and its refused backup notes none. To note an archive that has refused a backup was considered and not built: it helps only if that archive's timer happens to run before the separate one's. The test is `test_a_site_that_is_upgraded_after_its_replacement_releases_no_hold`.

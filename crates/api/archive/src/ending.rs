@@ -123,7 +123,8 @@ impl<'a> Endings<'a> {
         let Some(reader) = sound_backup(archive, name).await? else {
             ensure!(
                 !is_home,
-                "it was closed into this archive, but its manifest is missing or damaged. {TAKES_TURNS}"
+                "it was closed into this archive, but its manifest is missing or damaged. {}",
+                archive.advice_on_other_disks()
             );
             return Ok(None);
         };

@@ -196,10 +196,7 @@ impl<'a> SecondSite<'a> {
         if known.map_or(closure.holds.is_empty(), |it| closure.through <= it.1) {
             return Ok(());
         }
-        // No later site signs this record again, since none has the collection. A first one can only add holds.
-        if known.is_some() || !self.options.trust.is_inherited(self.nodes, &ending.signer).await? {
-            self.require_trust_in_ending(reader, ending).await?;
-        }
+        self.require_trust_in_ending(reader, ending).await?;
         inherit_holds(self.nodes, reader, ending).await
     }
 

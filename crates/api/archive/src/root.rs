@@ -183,11 +183,15 @@ impl Archive {
     /// Has the cluster remember that there is an archive here, before it has written to that. Returns `false` if its nodes
     /// are of release 0.9.0.
     pub(crate) async fn note_reading(&self, nodes: &Failover) -> Result<bool> {
-        let note = async || {
+        if !self.is_noted_as_read.initialized() {
             let request = ArchiveRequest { is_read: true, ..self.question()? };
-            anyhow::Ok(!from_version_7::ask(nodes, &request).await?.is_of_0_9)
-        };
-        self.is_noted_as_read.get_or_try_init(note).await.copied()
+            // That is not remembered, since they may be upgraded while a follower runs.
+            if from_version_7::ask(nodes, &request).await?.is_of_0_9 {
+                return Ok(false);
+            }
+            _ = self.is_noted_as_read.set(());
+        }
+        Ok(true)
     }
 
     fn question(&self) -> Result<ArchiveRequest> {

@@ -1,7 +1,7 @@
 //! What a record says besides its backup, and who owns a whole archive. This gathers the facts for the module `ownership`, and
 //! puts its refusals into words.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail};
 use tideline_api::Ending;
@@ -10,9 +10,7 @@ use tideline_model::{ErrorCode, Snapshot};
 
 use crate::from_version_7;
 use crate::manifest::MANIFEST;
-use crate::ownership::{
-    Intent, Local, Record, Refusal, Site, State, Verdict, decide, goes_on_to_home, needs_other_archives,
-};
+use crate::ownership::{Intent, Local, Record, Refusal, Site, State, Verdict, decide, needs_other_archives};
 use crate::plan::{ask, repeat, site_of};
 use crate::reader::Reader;
 use crate::record::{Owner, Standing};
@@ -24,6 +22,8 @@ use crate::wire::{EndingRequest, StandingReply, StandingRequest};
 const PROMOTED: &str = ".promoted";
 /// How often a command reads a record again, because another has added one meanwhile.
 pub(crate) const MOST_TRIES: usize = 8;
+/// How long the release of a hold waits for an archive that the command hasn't named.
+const OTHER_ARCHIVE_WITHIN: Duration = Duration::from_secs(10);
 pub(crate) const TAKE_OVER: &str = "run `tideline backup --take-over` if that cluster is gone for good";
 pub(crate) const TAKES_TURNS: &str =
     "If it is on another disk that takes turns with this one, back up with --takes-turns once";
@@ -199,8 +199,16 @@ impl Reader {
         };
         let owner = match decide(&record, &local, wish.intent, wish.takes_over) {
             Verdict::Write if needs_other_archives(&record, &local) => {
-                self.require_no_successor(&site, &archives, wish.takes_over).await?;
-                own_owner.cloned()
+                match self.successor_site(&site, &archives).await {
+                    None => own_owner.cloned(),
+                    // As its owner, this site needs the operator's word for no later release.
+                    Some(_) if wish.takes_over => Some(Owner::new(&site, archive_owner.as_ref())),
+                    Some((location, Owner { promoted_at, .. })) => bail!(
+                        "another site was promoted with {location} at {promoted_at}, so no hold is released in {}. To \
+                         release it, {TAKE_OVER}",
+                        self.location()
+                    ),
+                }
             }
             Verdict::Write => own_owner.cloned(),
             Verdict::TakeOver => Some(Owner::new(&site, archive_owner.as_ref())),
@@ -211,33 +219,18 @@ impl Reader {
         Ok(Some(Standing { ending: None, owner }))
     }
 
-    /// Fails if another site has been promoted with one of these archives, in which the collection is closed. It may rely on
-    /// this copy's holds. An archive that can't be read may be lost, and stops nothing.
-    async fn require_no_successor(&self, site: &str, archives: &[String], takes_over: bool) -> Result<()> {
-        let successor_in = async |location: &str| {
-            let other = Archive::open(location)?;
-            let (standing, of_all) =
-                (other.reader(&self.seal().collection).await?.standing().await?, other.owner().await?);
-            let closure = standing.ending.as_ref().and_then(|it| it.closure.as_ref());
-            // The record of a collection that was idle before its closing has all the writes, and names no archive.
-            let points_here =
-                closure.is_some_and(|it| it.elsewhere.as_ref().is_none_or(|it| self.archive.is_at(it)));
-            let is_replaced =
-                points_here && !goes_on_to_home(&standing.seen_from(site, of_all.as_ref()), takes_over);
-            anyhow::Ok(
-                standing.owner_under(of_all.as_ref()).or(of_all.as_ref()).filter(|_| is_replaced).cloned(),
-            )
-        };
-        for location in archives.iter().filter(|it| !it.is_empty() && !self.archive.is_at(it)) {
-            if let Ok(Some(Owner { promoted_at, .. })) = successor_in(location).await {
-                bail!(
-                    "another site was promoted with {location} at {promoted_at}, so no hold is released in {}. To release \
-                     it, {TAKE_OVER}",
-                    self.location()
-                );
+    /// Another site that has been promoted with one of these archives, in which the collection is closed. It may rely on this
+    /// copy's holds. An archive that can't be read in time may be lost, and stops nothing.
+    async fn successor_site<'a>(&self, site: &str, archives: &'a [String]) -> Option<(&'a String, Owner)> {
+        for location in archives.iter().filter(|it| !it.is_empty()) {
+            let (home, name) = (self.archive.clone(), self.seal().collection.clone());
+            let (site, other) = (site.to_owned(), location.clone());
+            let look = async move { home.successor_in(&other, &name, &site).await };
+            if let Ok(Some(owner)) = unless_stuck(look).await {
+                return Some((location, owner));
             }
         }
-        Ok(())
+        None
     }
 
     fn refusal(&self, refusal: Refusal, owner: Option<&Owner>, ending: Option<&Ending>) -> anyhow::Error {
@@ -270,13 +263,33 @@ impl Reader {
                  was. Keep it, since it may restore more"
             ),
             Refusal::Behind => anyhow!(
-                "it was closed into this archive, which has only its writes up to {last_write}, or another collection. {TAKES_TURNS}"
+                "it was closed into this archive, which has only its writes up to {last_write}, or another collection. {}",
+                self.archive.advice_on_other_disks()
             ),
         }
     }
 }
 
 impl Archive {
+    /// Only the archive that a command has named can be said to take turns.
+    pub(crate) fn advice_on_other_disks(&self) -> &'static str {
+        if self.expected.initialized() { TAKES_TURNS } else { "If it is on another disk, mount that there" }
+    }
+
+    /// The other site that owns a collection's closing at that location, unless that points to a third archive.
+    async fn successor_in(&self, location: &str, name: &str, site: &str) -> Result<Option<Owner>> {
+        if self.is_at(location) {
+            return Ok(None);
+        }
+        let other = Self::open(location)?;
+        let (standing, of_all) = (other.reader(name).await?.standing().await?, other.owner().await?);
+        let closure = standing.ending.as_ref().and_then(|it| it.closure.as_ref());
+        // The record of a collection that was idle before its closing has all the writes, and names no archive.
+        let points_here = closure.is_some_and(|it| it.elsewhere.as_ref().is_none_or(|it| self.is_at(it)));
+        let is_replaced = points_here && standing.seen_from(site, of_all.as_ref()).is_of(Site::Other);
+        Ok(standing.owner_under(of_all.as_ref()).or(of_all.as_ref()).filter(|_| is_replaced).cloned())
+    }
+
     /// Names the site as the owner of a collection's newest backup, which fails any other site's backup that is under way.
     pub(crate) async fn pass_collection_to(&self, name: &str, site: &str) -> Result<Reader> {
         unless_overtaken(|| async move {
@@ -302,6 +315,20 @@ pub(crate) async fn sound_backup(archive: &Archive, collection: &str) -> Result<
         return Ok(None);
     };
     reader.with_renewal().await.map(Some)
+}
+
+/// Gives up on a look at an archive that doesn't answer. A hung mount blocks its thread for good, so the look has one of its
+/// own, for which nothing waits when the command ends.
+async fn unless_stuck<T: Send + 'static>(
+    look: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    let (sender, outcome) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        _ = sender.send(runtime.block_on(async { tokio::time::timeout(OTHER_ARCHIVE_WITHIN, look).await })?);
+        anyhow::Ok(())
+    })?;
+    tokio::time::timeout(OTHER_ARCHIVE_WITHIN, outcome).await??
 }
 
 /// Repeats a change of a record for as long as other commands are faster.

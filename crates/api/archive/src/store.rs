@@ -50,7 +50,7 @@ pub struct Archive {
     /// The id that the command has found first, for a cluster that remembers none.
     pub(crate) first_id: Arc<OnceLock<String>>,
     pub(crate) is_called_new: bool,
-    pub(crate) is_noted_as_read: Arc<OnceCell<bool>>,
+    pub(crate) is_noted_as_read: Arc<OnceCell<()>>,
     /// How many files a check holds.
     pub(crate) files_at_once: usize,
     pub(crate) location: String,

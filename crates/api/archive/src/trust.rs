@@ -61,14 +61,6 @@ impl Trust {
         Ok(!entries.is_empty() && entries.iter().all(|entry| !entry.retired))
     }
 
-    /// Whether a trusted cluster has the key from one whose backups it has taken.
-    pub(crate) async fn is_inherited(&self, nodes: &Failover, signer: &String) -> Result<bool> {
-        let (lists, _) = self.lists(nodes).await?;
-        let entries =
-            Vec::from_iter(lists.iter().flat_map(|list| &list.signers).filter(|it| it.key == *signer));
-        Ok(!entries.is_empty() && entries.iter().all(|it| it.node.is_none()))
-    }
-
     pub(crate) async fn require_of_access(&self, nodes: &Failover, record: &AccessRecord) -> Result<()> {
         let AccessRecord { signer, signature, .. } = record;
         ensure!(

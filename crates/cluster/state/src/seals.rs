@@ -159,6 +159,8 @@ impl ClusterState {
         let known = known.map(|it| all.remove(it));
         let erased_through = match known {
             Some(known) if stage == CopyStage::Whole => known.erased_through.max(copy.erased_through),
+            // The unnamed copy has the last seal's purges, which may have gone to another archive.
+            Some(known) if known.location.is_empty() => known.erased_through.min(copy.erased_through),
             Some(known) => known.erased_through,
             None => copy.erased_through,
         };

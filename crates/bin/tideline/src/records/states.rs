@@ -169,8 +169,9 @@ async fn promote(Promote { names, all, without_archive, trust, access }: Promote
     if all && by_archive.is_empty() {
         ensure!(
             without_archive || !tideline_archive::has_no_promotion(&nodes).await?,
-            "no collection follows an archive, and none is known to be promoted. The copies from a drill under release \
-             0.9.0 lack all later backups: drop those, and restore them from the archive"
+            "no collection follows an archive, and none is known to be promoted. If release 0.9.0 has promoted this site for \
+             good, nothing is left to do. Only if that was a drill, its copies lack all later backups, and must be dropped and \
+             restored from the archive"
         );
         println!("no collection follows an archive");
     }
