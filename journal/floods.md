@@ -45,7 +45,7 @@ We chose on seeds 0 to 7, and checked on 8 to 23. The flood begins at a number i
 | **32, 3** | 58 | 14 | 5% |
 
 One seed of the 24 is still over 1%, where three were, and it is an expected failure. The bad seeds are those with the costliest deep searches, of which the first few fill the links before any has ended.
-The flood itself had 2,900 served in place of 3,150. One user's burst of over 32 now waits while others search. This was not run on separate machines.
+The flood itself had 2,962 served in place of 3,243. One user's burst of over 32 now waits while others search. This was not run on separate machines.
 
 ## What it costs
 
