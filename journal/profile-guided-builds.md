@@ -85,3 +85,17 @@ The recorded profile was still that of 0.9.0. The machine waited 7 s for its hos
 | The build, seconds | 902 | 280 |
 | The mix, searches a second | 12,003; 14,443; 14,596 | 12,221; 12,591; 12,594 |
 | In one matter | 21,951; 22,768; 22,653 | 19,271; 19,035; 19,495 |
+
+## The profile of 0.10.0
+
+Release builds of `356685be`, with the profile of 0.9.0, and of `fb0597c9`, with a new one and that day's cures, ran `three_nodes.py --seconds 5 --clients 256` in turn on a quiet AMD EPYC of 32 cores.
+Each had over 40 answers checked for each size first. The builds took 910 and 826 s, and the machine waited at most 7 s for its host in a run.
+
+| searches a second | the old profile | the new one |
+|---|---|---|
+| Shards of 30,000: the mix | 14,652; 14,819; 14,460; 14,581 | 15,581; 15,503; 15,064; 15,056 |
+| The same in one matter | 23,936; 24,210; 23,128; 23,529 | 25,110; 25,449; 24,487; 23,584 |
+| Shards of 300,000: the mix | 5,340; 5,216; 5,432; 5,366 | 5,738; 5,655; 5,488; 5,484 |
+| The same in one matter | 12,045; 11,875; 11,671; 11,213 | 13,098; 13,119; 13,733; 12,279 |
+
+That is 4 to 11% more.
