@@ -350,6 +350,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A key with a line feed was printed in an error](import-and-export/bug-key-with-a-line-feed-is-printed.md)
 - [A load file changed values unasked](import-and-export/bug-load-file-changes-values.md)
 - [One long text aborted node after node](import-and-export/bug-long-text-aborts-nodes.md)
+- [A tracked change of over 500 bytes lost its phrase](import-and-export/bug-long-tracked-change-loses-its-phrase.md)
 - [An MMDF mailbox became one document](import-and-export/bug-mailbox-with-an-odd-beginning.md)
 - [A mark in other words did not stop an export](import-and-export/bug-marks-in-other-words.md)
 - [A sentence amid Finnish reached no vector](import-and-export/bug-model-never-reads-part-of-a-passage.md)
@@ -360,6 +361,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [Asking for one mark exported documents with every other](import-and-export/bug-one-mark-waives-all.md)
 - [A package gave away parts and relatives of withheld documents](import-and-export/bug-package-has-parts-of-withheld-documents.md)
 - [A package did not list what its confirming receipt reveals](import-and-export/bug-package-hides-its-confirmation.md)
+- [A package was refused once its matter had a new document](import-and-export/bug-package-is-refused-after-a-later-volume.md)
 - [A package had the documents that an export had kept back](import-and-export/bug-package-shows-what-was-kept-back.md)
 - [A path with an @ was cut as an address](import-and-export/bug-path-cut-as-an-address.md)
 - [A lone search by meaning tripped its endpoint's limit on calls](import-and-export/bug-probe-trips-a-limit.md)
@@ -385,6 +387,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A term list lost its area codes](import-and-export/bug-term-loses-its-area-code.md)
 - [With a model, `upload` refused the third record of an id](import-and-export/bug-third-record-of-an-id-is-refused.md)
 - [After a purge, an upload of numbered families sends nothing until its input ends](import-and-export/bug-upload-holds-numbered-families.md)
+- [A word for "no parent" made one family of a whole collection](import-and-export/bug-word-for-no-parent-takes-the-collection.md)
 - [A zone in a column's name was overlooked](import-and-export/bug-zone-in-a-column-name.md)
 - [An export without texts overwrote them with an attribute](import-and-export/bug-attribute-overwrites-texts.md)
 - [Some authors were not reduced to their addresses](import-and-export/bug-author-keeps-a-name.md)
@@ -638,11 +641,13 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A restore misstated the last purge](archives-and-purges/bug-restore-misstates-the-last-purge.md)
 - [After `restore --lost-shard`, no purge of any collection ended](archives-and-purges/bug-restored-shard-stops-all-purges.md)
 - [A resumed backup didn't say that a bucket keeps purged text](archives-and-purges/bug-resumed-backup-omits-a-warning.md)
+- [A retired key's ending dropped a held follower](archives-and-purges/bug-retired-key-ends-a-follower.md)
 - [A salvage gave purged text from a closed matter's quarantine](archives-and-purges/bug-salvage-trusts-a-closing-for-its-quarantine.md)
 - [A slow download from S3 was not repeated](archives-and-purges/bug-slow-download-is-not-repeated.md)
 - [Uploads starved each other on a slow link](archives-and-purges/bug-uploads-starve-each-other.md)
 - [A user's `manifest.json` stopped backups and restores](archives-and-purges/bug-users-manifest-stops-backups.md)
 - [`verify` rejected true answers of a half-upgraded cluster](archives-and-purges/bug-verify-rejects-answers-of-an-upgrade.md)
+- [After a rehearsal, a replaced site could release holds](archives-and-purges/bug-word-after-a-rehearsal-unfences-a-site.md)
 - [Bugs of archives and receipts that stay open](archives-and-purges/open-bugs-of-archives.md)
 - [The `backup` of 0.7.0 was not refused by an upgraded node](archives-and-purges/bug-backup-across-releases-is-not-refused.md)
 - [After a restore, a backup erased a hold that only its archive had](archives-and-purges/bug-backup-erases-a-hold-after-a-restore.md)

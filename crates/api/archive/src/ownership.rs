@@ -259,7 +259,7 @@ pub fn goes_on_to_home(record: &Record, has_word: bool) -> bool {
 /// Whether a write would release a hold in an only copy that a promotion may have been unable to reach. Only the archive that
 /// was followed can then tell that this site has been replaced.
 pub fn needs_other_archives(record: &Record, local: &Local) -> bool {
-    record.state == State::Closed && local.missing_hold.is_some() && !record.is_of(Site::This)
+    record.state == State::Closed && local.missing_hold.is_some() && record.archive_owner != Some(Site::This)
 }
 
 /// What a cluster's log has of an archive's keys and grants.

@@ -199,7 +199,7 @@ impl Reader {
         };
         let owner = match decide(&record, &local, wish.intent, wish.takes_over) {
             Verdict::Write if needs_other_archives(&record, &local) => {
-                match self.successor_site(&site, &archives).await {
+                match self.successor_site(&site, &archives, own_owner).await {
                     None => own_owner.cloned(),
                     // As its owner, this site needs the operator's word for no later release.
                     Some(_) if wish.takes_over => Some(Owner::new(&site, archive_owner.as_ref())),
@@ -221,12 +221,20 @@ impl Reader {
 
     /// Another site that has been promoted with one of these archives, in which the collection is closed. It may rely on this
     /// copy's holds. An archive that can't be read in time may be lost, and stops nothing.
-    async fn successor_site<'a>(&self, site: &str, archives: &'a [String]) -> Option<(&'a String, Owner)> {
+    /// Nor does a promotion from before this site took the copy over as `own`.
+    async fn successor_site<'a>(
+        &self,
+        site: &str,
+        archives: &'a [String],
+        own: Option<&Owner>,
+    ) -> Option<(&'a String, Owner)> {
         for location in archives.iter().filter(|it| !it.is_empty()) {
             let (home, name) = (self.archive.clone(), self.seal().collection.clone());
             let (site, other) = (site.to_owned(), location.clone());
             let look = async move { home.successor_in(&other, &name, &site).await };
-            if let Ok(Some(owner)) = unless_stuck(look).await {
+            if let Ok(Some(owner)) = unless_stuck(look).await
+                && own.is_none_or(|it| it.promoted_at < owner.promoted_at)
+            {
                 return Some((location, owner));
             }
         }

@@ -71,10 +71,17 @@ impl Trust {
         Ok(())
     }
 
-    /// Fails unless the ending of the backup with this seal is signed by a known key. A retired one will do, since an ending
-    /// only keeps a collection from being restored unasked.
+    /// Fails unless the ending of the backup with this seal is signed by a known key. One that has been retired since
+    /// will do.
     pub async fn require_of_ending(&self, nodes: &Failover, ending: &Ending, seal: &Seal) -> Result<()> {
         let Ending { signer, signature, .. } = ending;
+        // An ending is later than its seal.
+        let was_retired = seal.ends.iter().flat_map(|it| it.get(signer)).any(|it| it.retired_at.is_some());
+        ensure!(
+            !was_retired || self.is_in_use(nodes, signer, signature).await?,
+            "its ending is signed by a key that had been retired before its backup, and may be forged. To take it, add \
+             --signer {signer}"
+        );
         if seal.signers.contains(signer) || self.keys.contains(signer) || self.own_backups.contains(signature)
         {
             return Ok(());

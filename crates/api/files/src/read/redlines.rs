@@ -72,8 +72,8 @@ impl Redlines {
                 let next = changed.get(changed.partition_point(|it| it.end <= word.start));
                 let is_far = next.is_none_or(|it| word.start < it.start);
                 for (at, (piece, look)) in pieces.iter().enumerate() {
-                    let is_shown =
-                        |change: u8| is_far || look & (change | HIDDEN | RAISED) == 0 || piece == "\n";
+                    let apart = if is_far { 0 } else { HIDDEN | RAISED };
+                    let is_shown = |change: u8| look & (change | apart) == 0 || piece == "\n";
                     own[0].extend(is_shown(STRUCK).then_some(piece.as_str()));
                     own[1].extend(is_shown(INSERTED).then_some(piece.as_str()));
                     own[2].extend([if at > 0 { " " } else { "" }, piece]);

@@ -58,6 +58,8 @@ struct Found {
 
 #[derive(Default)]
 struct Hidden {
+    /// It came after all receipts, so the package has nothing of it.
+    is_later: bool,
     /// Its record, unless that is in a file already.
     record: Option<Record>,
     /// The indexes of the snapshots that have it, each stretch with its values of the attributes in `grouping`.
@@ -141,8 +143,9 @@ impl Packer {
             self.screen.note_shown(history, &self.contents);
             return Some(Record { id: self.shown_id(id), events });
         }
-        let record = Record { id: Field::Withheld(tag?.0), events };
-        found.hidden.entry(id.clone()).or_default().record = Some(record);
+        let hidden = found.hidden.entry(id.clone()).or_default();
+        hidden.record = tag.map(|tag| Record { id: Field::Withheld(tag.0), events });
+        hidden.is_later = tag.is_none();
         None
     }
 
@@ -363,7 +366,7 @@ impl Packed {
 
     /// Whether it shows any version of this document of the scope.
     pub fn shows(&self, id: &DocId) -> bool {
-        self.hidden.get(id).is_none_or(|hidden| hidden.record.is_none())
+        self.hidden.get(id).is_none_or(|hidden| hidden.record.is_none() && !hidden.is_later)
     }
 
     pub(super) fn contents(&self) -> &Contents {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use tideline_api::{FilterBody, RelatedBody, SearchRequest};
+use tideline_model::vocabulary::stands_in_for_family;
 use tideline_model::{Schema, Snapshot};
 
 use super::condition::{Condition, all_of};
@@ -76,7 +77,10 @@ impl Families {
 
     /// Each flag that withholds, as it was written, and the filter for the documents that it leaves out.
     pub fn withheld(&self, schema: &Schema) -> Result<Vec<(String, FilterBody)>> {
-        let families = BTreeSet::from_iter(family_attributes(schema).chain(self.by.clone()));
+        let mut families = BTreeSet::from_iter(family_attributes(schema).chain(self.by.clone()));
+        if !families.is_empty() {
+            families.extend(schema.attributes.keys().filter(|it| stands_in_for_family(it, schema)).cloned());
+        }
         let mut all = Vec::new();
         for (flag, condition, takes_family) in self.conditions(schema)? {
             let filter = condition.filter()?;

@@ -59,6 +59,10 @@ impl<'a> Kinship<'a> {
         let (mut heads, mut families, mut widened) = (BTreeSet::new(), BTreeSet::new(), None);
         loop {
             let seen = self.members(related(self.by, widened.as_ref().unwrap_or(found).clone())).await?;
+            // A parent's cell has more ways to say "none" than can be listed.
+            let is_none = |it: &&String| Tie::names_parent(self.by) && Tie::is_placeholder(self.by, it);
+            self.placeholders.extend(texts(&seen.families).filter(is_none).cloned());
+            self.refuse_placeholders(Some(widened.as_ref().unwrap_or(found).clone())).await?;
             let (above, below) = (&seen.families - &seen.ids, &seen.heads - &seen.families);
             let above = &self.members_with(Filter::ID_SPELLING, &above).await?.heads & &above;
             let below = &self.members_with(self.by, &below).await?.families & &below;
@@ -82,7 +86,6 @@ impl<'a> Kinship<'a> {
                 [(Filter::ID_SPELLING, &heads), (by, &families)].into_iter().filter(|it| !it.1.is_empty());
             let parts = [found.clone()].into_iter().chain(named.map(|(name, some)| among(name, texts(some))));
             widened = Some(FilterBody::Or(parts.collect()));
-            self.refuse_placeholders(widened.clone()).await?;
         }
     }
 
