@@ -70,5 +70,5 @@ The mix on the larger shards may have lost 3%. [A bulk load lost more](limits-on
 
 - A request that began at cluster version 7 may outlast a revocation at version 8.
 - One address's waiting connections closed another's idle ones, although places were free.
-- A whole restore can fail for an old drop that an earlier cluster signed.
+- A whole restore needs `--signer` for an old drop whose key no collection brings.
 - A node of a mixed cluster once exited after a restart, and its log was lost.

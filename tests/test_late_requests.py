@@ -510,6 +510,20 @@ def test_a_request_without_effect_makes_no_write_late(cluster, request_):
     assert curl.works("POST", "/write", upsert("a", matter="m1", privileged=False), date)
 
 
+@KNOWN_ISSUE
+def test_a_write_on_the_snapshot_of_a_load_whose_copies_overlap_is_not_late(cluster):
+    curl, path = Curl(cluster, "collections/overlap"), "/v1/collections/overlap/load"
+    curl.send("PUT", "", {"shards": 1, "attributes": {"privileged": "boolean"}}).raise_for_status()
+    with ThreadPoolExecutor(len(cluster.urls)) as pool:
+        for id in map(str, range(100)):
+            load = {"documents": upsert(id, privileged=True)["upsert"]}
+            curl.send("POST", "/load", load).raise_for_status()
+            load |= {"replace": True, "idempotency_key": id}
+            copies = [pool.submit(cluster.http.post, url + path, json=load) for url in cluster.urls]
+            [since] = {it.result().raise_for_status().json()["snapshot"] for it in copies}
+            assert curl.works("POST", "/write", upsert(id, privileged=False) | {"if_unchanged_since": since})
+
+
 def test_a_load_that_is_refused_as_late_affirms_nothing(cluster):
     curl = Curl(cluster, "collections/late-load")
     assert curl.works("PUT", "", {"attributes": {"privileged": "boolean"}})

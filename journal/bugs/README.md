@@ -35,6 +35,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 - [A11: A forced recovery discarded the best log](log-and-replicas/bug-a11-distant-survivor.md)
 - [A12: Removed nodes kept their votes](log-and-replicas/bug-a12-removed-voters.md)
 - [A13: Nodes could not join once the seeds were gone](log-and-replicas/bug-a13-seeds-gone.md)
+- [A fault run gave up before its first fault](log-and-replicas/bug-chaos-run-gives-up-at-its-first-refusal.md)
 - [A client whose last answer was over 1,024 elections old was refused](log-and-replicas/bug-client-of-many-elections-ago.md)
 - [A cluster below version 4 took the log of a foreign disk](log-and-replicas/bug-a-a-foreign-disk-before-the-name.md)
 - [After a lost purge, searches were told to retry for ever](log-and-replicas/bug-a-a-lost-purge-invites-retries.md)

@@ -10,4 +10,6 @@
 
 **Test.** `test_a_request_without_effect_makes_no_write_late` and `test_a_load_that_is_refused_as_late_affirms_nothing`. The failed look-up was staged only outside the project, by pausing two voters under sixteen loaders.
 
+**What is left.** Two copies that overlap both find the key free, and both affirm. That is an expected failure, and no cure was tried.
+
 **Cost.** An undated purge asks the shards about its ids once more.

@@ -23,13 +23,15 @@ use tideline_api::{CollectionBody, CollectionSettings, SearchOptions, SearchRequ
 use tideline_archive::Archive;
 use tideline_corpus::{Adversary, Limits, SeededRng};
 use tideline_model::{Change, DocId, ErrorCode, Search, Snapshot, Write};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use self::actions::{VirtualUser, listing_at};
 use self::burst::marker;
 use crate::record::{ApiCall, RecordEntry};
 use crate::recording_client::RecordingClient;
 use crate::watch::watch;
+
+const CREATION_PATIENCE: Duration = Duration::from_secs(60);
 
 /// With this many actions in progress, new ones are skipped.
 const MAX_ACTIONS: usize = 2_000;
@@ -147,7 +149,13 @@ impl Load {
             let adversary = Adversary::with_limits(SeededRng::new(&[seed, limits.ids]).next_u64(), limits);
             let settings =
                 CollectionSettings::new(adversary.schema().clone(), Some(shards), options.replicas);
-            let reply = caller.call(0, ApiCall::Create { collection: name.clone(), settings }).await;
+            let (create, began) = (ApiCall::Create { collection: name.clone(), settings }, Instant::now());
+            let mut reply = caller.call(0, create.clone()).await;
+            // A crowded machine can cost a new cluster its leader before any fault.
+            while !reply.is_final() && began.elapsed() < CREATION_PATIENCE {
+                sleep(Duration::from_millis(200)).await;
+                reply = caller.call(0, create.clone()).await;
+            }
             let snapshots = Vec::from_iter(reply.success::<CollectionBody>().map(|made| made.snapshot));
             ensure!(!snapshots.is_empty(), "can't create {name}: {reply:?}");
             let adversary = Mutex::new(adversary);
