@@ -284,6 +284,7 @@ This page lists the design decisions. Bugs have [an index of their own](bugs/REA
 - [A quick CI](a-quick-ci.md): all stages side by side, and the timed tests on cores of their own.
 - [Checks of the first cures for 0.10.0](checks-of-the-first-cures-for-0-10.md): what testers found and left, and tests that became weaker.
 - [Checks of the speed work, and of the cures that followed](checks-of-the-cures-for-limits.md): what held, what the cures bred, and which checks are still short.
+- [Checks of release 0.10.0](checks-of-the-release-0-10.md): the last testers, the last whole check, and what CI found.
 
 ## Measuring
 

@@ -3,7 +3,7 @@
 Four models tested `f98c6ccd` and found 37 bugs, but no wrong hit of a search by words or by a given vector, and no lost write. Three more read the cures, and found 18 further bugs within half an hour, most of them made by those cures.
 The cures for imports and for archives bred the most, as they did [the first time](checks-of-the-first-cures-for-0-10.md). [The README](../README.md#known-issues) has what is open.
 
-No tester has seen the cures of those 18, or those for floods, the memory of batches and small writes in an overload.
+[Later testers](checks-of-the-release-0-10.md) saw the cures of those 18, and those for floods and the memory of batches.
 
 ## What held on `f98c6ccd`
 

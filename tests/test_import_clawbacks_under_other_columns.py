@@ -1,5 +1,7 @@
 """A load undoes no clawback or redaction of a subject or a file's name, however its column is spelt."""
 
+from contextlib import suppress
+
 import pytest
 
 import tideline
@@ -79,3 +81,14 @@ def test_a_redacted_recipient_stays_out_in_any_order_and_case(cluster, to):
             cases.upload([{"id": "X1", name: value}], replace=True)
     cases.upload([{"id": "X1", "to": ["b", "A"]}], replace=True)
     assert cases.document("X1").attributes == {"to": ["b", "A"], "from": "redacted"}
+
+
+@pytest.mark.parametrize("more", [[], pytest.param(["new"], marks=KNOWN_ISSUE)], ids=["reordered", "longer"])
+def test_a_recipient_who_is_redacted_from_a_long_list_stays_out(cluster, more):
+    cases = cluster.client().create_collection(Importer(cluster).name, attributes={"to": "keywords"})
+    staff = [f"staff-{n}" for n in range(200)]
+    cases.upload([{"id": "X1", "to": [*staff, "counsel"]}])
+    cases.upload([{"id": "X1", "to": staff}], replace=True)
+    with suppress(tideline.NotAllUploaded):
+        cases.upload([{"id": "X1", "to": ["Counsel", *staff, *more]}], replace=True)
+    promise(cases.document("X1").attributes["to"] == staff)

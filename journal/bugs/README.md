@@ -874,6 +874,7 @@ Begin here. Each page has a family's invariant, the attempts to keep it, and wha
 ## Memory and time
 
 - [A lone batch overloaded its own idle node](memory-and-time/bug-batch-leaves-its-answers-no-room.md)
+- [A load was refused for a document with many long lists of recipients](memory-and-time/bug-digests-of-every-recipient-fill-a-shard.md)
 - [E1: deletes put every node into a crash loop](memory-and-time/bug-e1-deletes-fill-memory.md)
 - [E2: the Raft log ignores the memory limit](memory-and-time/bug-e2-log-outgrows-memory.md)
 - [E3: many `text` attributes make every checkpoint run out of memory](memory-and-time/bug-e3-text-attribute-lengths.md)

@@ -45,6 +45,9 @@ const PREFIXES: [&str; 13] = [
     "unified",
 ];
 
+/// A longer list counts only as a whole, so that the summary grows with the versions and not with their size.
+const LONGEST_BY_WORD: usize = 100;
+
 /// Sums up the versions of an id before its last one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Superseded {
@@ -94,10 +97,13 @@ fn digests(document: &Document, name: &str) -> Vec<Digest> {
     let text = match document.attributes.get(name) {
         _ if name == "text" => &document.text,
         Some(Value::Text(text) | Value::Keyword(text)) => text,
-        // Each of a list counts by itself, so that no other order or company brings it back.
-        Some(list @ Value::Keywords(words)) => {
-            let each = words.iter().map(|it| of("word", it.trim().to_lowercase().as_bytes()));
-            return each.chain([of("value", &list.tagged())]).collect();
+        // Each of a short list counts by itself, so that no other company brings it back. No order or case does.
+        Some(Value::Keywords(words)) => {
+            let each =
+                BTreeSet::from_iter(words.iter().map(|it| of("word", it.trim().to_lowercase().as_bytes())));
+            let whole = Digest::of_fields(each.iter().map(|it| &it.0[..]));
+            let whole = (!each.is_empty()).then_some(whole);
+            return each.into_iter().filter(|_| words.len() <= LONGEST_BY_WORD).chain(whole).collect();
         }
         other => return Vec::from_iter(other.map(|it| of("value", &it.tagged()))),
     };
