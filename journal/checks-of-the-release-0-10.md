@@ -15,6 +15,7 @@ It ran on `b371eb04`. The later commits change the command line, packages, archi
 | The model checks | Those of the search protocol and of the write path passed with their long scopes. The others run in CI. |
 | The simulation | 20,000 new seeds from 820,000,000 on all passed. |
 | The scripts of earlier bugs | 284 of 297 held, and two more with [their changed staging](checks-of-the-first-cures-for-0-10.md#outside-scripts-whose-staging-changed). The other eleven are [the same as before](checks-of-the-cures-for-limits.md#the-scripts-of-earlier-bugs). Those for peak traffic and the console's steps of 0.9.0 were not run. |
+| Conformance, on `14518295` | `cargo install --git` built the programs outside the checkout, and the wheel installed. The checks of exactness, faults, review, growth, several collections and closing passed with them. |
 | A firm's cluster of 0.9.0, on `356685be` and in part later | Killed or upgraded a node at a time under load, it opened whole, and its receipts reran and verified. |
 
 ## What CI found
